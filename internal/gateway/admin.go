@@ -15,6 +15,8 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
 )
 
 const (
@@ -35,18 +37,18 @@ func isResumable(request *wire.AdminRequest) bool {
 
 // CallAdmin forwards a request of the admin API to the root leader. No attempt of a change starts after the deadline.
 func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, error) {
-	if err := o.checkDeadline(); err != nil {
+	if err := o.CheckDeadline(); err != nil {
 		return nil, err
 	}
-	o.task.Detach()
+	o.Task.Detach()
 	// The root group derives new ids and tokens from the seed, which makes every request repeatable.
 	request.Seed = make([]byte, adminSeedSize)
 	rand.Read(request.Seed)
-	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.deadline, false
+	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.Deadline, false
 	call.WorkTimeout = workTimeouts[request.Target]
 	for {
-		attemptDeadline := o.deadline
-		if request.IsRestart = !time.Now().Before(o.deadline); request.IsRestart {
+		attemptDeadline := o.Deadline
+		if request.IsRestart = !time.Now().Before(o.Deadline); request.IsRestart {
 			attemptDeadline = deadline
 		}
 		response, err := call.Attempt(request, attemptDeadline)
@@ -60,7 +62,7 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 		if rpc.Classify(err).Code == rpc.CodeUnknown {
 			mayHaveApplied = request.Method != http.MethodGet
 			if isResumable(request) {
-				deadline = time.Now().Add(answerTimeout)
+				deadline = time.Now().Add(limits.AnswerTimeout)
 			}
 		}
 		time.Sleep(routing.RetryDelay)
@@ -72,12 +74,12 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 
 // Locate returns the hash of the key's value, and the nodes that re-hashed their copy for this call.
 func (o *Operation) Locate(key []byte, isFirstOnly bool) (body.Hash, []*wire.Node, error) {
-	o.logAdminUse(KindRead)
-	head, err := o.GetHead(key)
+	o.LogAdminUse(inflight.KindRead)
+	head, err := o.Reader.GetHead(key)
 	if err != nil {
 		return body.Hash{}, nil, err
 	}
-	o.task.Detach()
+	o.Task.Detach()
 	return body.Hash(head.Hash), o.gateway.storage.ListHolders(head, isFirstOnly), nil
 }
 

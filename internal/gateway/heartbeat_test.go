@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway/fakecluster"
+	"github.com/corvane/certkv/internal/gateway/limits"
 )
 
 func TestHeartbeatShowsAThirdWriteUntilItsFailureIsReported(t *testing.T) {
@@ -15,10 +17,10 @@ func TestHeartbeatShowsAThirdWriteUntilItsFailureIsReported(t *testing.T) {
 	releaseWrite := sync.OnceFunc(func() { close(released) })
 	defer releaseWrite()
 	c := startFakeCluster(t, func(c *fakeCluster) {
-		c.brokenNodes = map[uint32]bool{storageIDs[2]: true}
-		c.onWrite = func(*wire.Write) (wire.WriteStatus, error) { return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil }
-		c.beforeStore = func(nodeID uint32) {
-			if nodeID == storageIDs[2] {
+		c.BrokenNodes = map[uint32]bool{fakecluster.StorageIDs[2]: true}
+		c.OnWrite = func(*wire.Write) (wire.WriteStatus, error) { return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil }
+		c.BeforeStore = func(nodeID uint32) {
+			if nodeID == fakecluster.StorageIDs[2] {
 				<-released
 			}
 		}
@@ -28,9 +30,9 @@ func TestHeartbeatShowsAThirdWriteUntilItsFailureIsReported(t *testing.T) {
 		c.gateway.ReportDamage(request)
 		return request
 	}
-	require.NoError(t, c.putValue(t, "value", answerTimeout))
+	require.NoError(t, c.putValue(t, "value", limits.AnswerTimeout))
 	require.NotZero(t, buildHeartbeat().PendingWriteAgeMs)
 	releaseWrite()
 	require.Eventually(t, func() bool { return buildHeartbeat().PendingWriteAgeMs == 0 }, time.Minute, time.Millisecond)
-	require.Equal(t, storageIDs[2:], buildHeartbeat().DamagedNodeIds)
+	require.Equal(t, fakecluster.StorageIDs[2:], buildHeartbeat().DamagedNodeIds)
 }

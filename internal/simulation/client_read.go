@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/readpath"
 )
 
 // executeGet returns the key's head, which is nil for an absent key.
@@ -19,12 +20,10 @@ func (c *clientProcess) executeGet(indexKey []byte, needsValue bool) (*wire.Head
 	var mayLagLog bool
 	callTime := c.getElapsed()
 	err := c.sendRequest(indexKey, c.drawTimeout(), func(core *gateway.Gateway, request *gateway.Operation, key []byte) error {
-		found, value, err := request.Get(key, func(found *wire.Head) (body.Range, bool) {
-			return body.Range{End: int(found.Size)}, needsValue
-		})
-		head, valueHash = found.CloneVT(), body.Sum(value.Data)
+		result := request.Reader.GetAndWait(readpath.GetRequest{Key: key, OmitsValue: !needsValue})
+		head, valueHash = result.Head.CloneVT(), body.Sum(result.Value.Data)
 		mayLagLog = c.oracle.laggingLookupTimes[gatewayKey{core, string(indexKey)}] >= callTime
-		return err
+		return result.Err
 	})
 	if err != nil && !errors.Is(err, apierror.ErrNotFound) {
 		c.recordEvent("get failed", "error", err)
@@ -51,10 +50,10 @@ func (c *clientProcess) executeScan(indexKey []byte) error {
 	prefix := indexKey[:wire.TenantIDSize]
 	for previous := (&listPage{last: prefix}); ; {
 		callTime, page := c.getElapsed(), &listPage{after: previous.last, last: slices.Concat(prefix, []byte{0xff})}
-		query := gateway.ListQuery{Cursor: []byte(previous.cursor), Limit: 1 + c.random.IntN(keysPerTenant)}
+		query := readpath.ListQuery{Cursor: []byte(previous.cursor), Limit: 1 + c.random.IntN(keysPerTenant)}
 		if err := c.sendRequest(indexKey, c.drawTimeout(), func(core *gateway.Gateway, request *gateway.Operation, _ []byte) (err error) {
 			page.core = core
-			page.cursor, err = request.List(query, func(entry wire.ListEntry) {
+			page.cursor, err = request.Reader.List(query, func(entry wire.ListEntry) {
 				entry = slices.Clone(entry)
 				page.keys, page.heads = append(page.keys, entry.GetIndexKey()), append(page.heads, &wire.Head{
 					Version: entry.GetVersion(), Hash: entry.GetHash(), Size: entry.GetSize(), ExpiresAtMs: entry.GetExpiresAtMs(),

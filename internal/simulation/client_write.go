@@ -9,6 +9,8 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 const maxClientAttemptCount = 3
@@ -16,7 +18,7 @@ const maxClientAttemptCount = 3
 // executeWrite repeats an idempotent write as the Go client does: at any gateway, with one Idempotency-Key and deadline.
 func (c *clientProcess) executeWrite(o *operation, condition *wire.Condition) {
 	tenantID, _ := wire.SplitIndexKey(o.key)
-	options, attemptCount, mayHaveApplied := gateway.WriteOptions{Condition: condition}, 1, false
+	options, attemptCount, mayHaveApplied := writepath.Options{Condition: condition}, 1, false
 	if o.isIdempotent {
 		options.IdempotencyKey, attemptCount = o.encodeID(), maxClientAttemptCount
 	}
@@ -44,7 +46,7 @@ func (c *clientProcess) executeWrite(o *operation, condition *wire.Condition) {
 	}
 }
 
-func (c *clientProcess) attemptWrite(o *operation, options gateway.WriteOptions) outcome {
+func (c *clientProcess) attemptWrite(o *operation, options writepath.Options) outcome {
 	tenantID, _ := wire.SplitIndexKey(o.key)
 	timeout := requestTimeout
 	if o.isIdempotent {
@@ -76,18 +78,20 @@ func (c *clientProcess) attemptWrite(o *operation, options gateway.WriteOptions)
 
 func (o *operation) encodeID() []byte { return strconv.AppendInt(nil, int64(o.id), 10) }
 
-func (o *operation) callGateway(request *gateway.Operation, key []byte, options gateway.WriteOptions) (*wire.WriteResult, error) {
-	attributes := gateway.Attributes{Metadata: o.encodeID(), TTLSeconds: int64(o.ttl / time.Second)}
+func (o *operation) callGateway(request *gateway.Operation, key []byte, options writepath.Options) (*wire.WriteResult, error) {
+	attributes := writepath.Attributes{Metadata: o.encodeID(), TTLSeconds: int64(o.ttl / time.Second)}
+	writer, err := request.OpenWriter(inflight.ActionWrite)
+	requireNoError(err)
 	switch {
 	case o.kind == kindDelete:
-		return nil, request.Delete(key, options)
+		return nil, writer.Delete(key, options)
 	case o.kind == kindRenewal:
-		return request.RenewExpiry(key, gateway.Attributes{ExpiresAt: firstRenewalExpiry + int64(o.id)}, options)
+		return writer.UpdateExpiry(key, writepath.Attributes{ExpiresAt: firstRenewalExpiry + int64(o.id)}, options)
 	case o.sourceKey != nil:
-		return request.Copy(key, gateway.CopySource{Key: o.sourceKey[wire.TenantIDSize:]}, attributes, options)
+		return writer.Copy(key, writepath.CopySource{Key: o.sourceKey[wire.TenantIDSize:]}, attributes, options)
 	case o.isByHash:
-		return request.Copy(key, gateway.CopySource{Hash: o.hash}, attributes, options)
+		return writer.Copy(key, writepath.CopySource{Hash: o.hash}, attributes, options)
 	default:
-		return request.Put(key, request.NewUpload(o.value), attributes, options)
+		return writer.Put(key, writer.NewUpload(o.value), attributes, options)
 	}
 }

@@ -86,12 +86,12 @@ func (g *gatewayProcess) drainTasks() {
 	g.core.Loop.Close()
 }
 
-// requestInput implements gateway.Input.
+// requestInput implements inflight.Input.
 type requestInput struct{ arrivalTime time.Time }
 
-func (requestInput) IsDisconnected() bool        { return false }
-func (requestInput) IsBatched() bool             { return false }
-func (i requestInput) GetArrivalTime() time.Time { return i.arrivalTime }
+func (requestInput) IsDisconnected(*eventloop.Task) bool { return false }
+func (requestInput) IsBatched() bool                     { return false }
+func (i requestInput) GetArrivalTime() time.Time         { return i.arrivalTime }
 
 // acceptRequest takes the place of the HTTP layers. The request waits in the socket while the process is paused.
 func (g *gatewayProcess) acceptRequest(tenantID uint64, serve func(*gateway.Operation)) {
@@ -99,7 +99,9 @@ func (g *gatewayProcess) acceptRequest(tenantID uint64, serve func(*gateway.Oper
 	runTask := func(task *eventloop.Task) {
 		request := g.core.Begin(task, input, time.Now())
 		defer request.Close()
-		requireNoError(request.Admit(clustermap.Account{ID: tenantID}, 1))
+		grant := clustermap.Grant{Tenant: clustermap.Account{ID: tenantID}}
+		_, _ = request.AcceptGrant(request.ShareGrant(grant)) // An expired request goes on, so that the core must refuse it.
+		requireNoError(request.Admit(grant.Tenant, 1))
 		serve(request)
 	}
 	g.schedule(0, func() { g.deliverInput(func() { g.core.Loop.Go(runTask) }) })

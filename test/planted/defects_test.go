@@ -75,7 +75,7 @@ var defects = []defect{
 	},
 	{
 		name: "key skipped between pages", scenario: "TestKillEverything", expected: []history.Promise{history.PromiseScans},
-		substitutions: []substitution{{"gateway/list.go", "return encodeCursor(lastKey), nil", "lastKey = entry.GetKey()\nreturn encodeCursor(lastKey), nil"}},
+		substitutions: []substitution{{"gateway/readpath/list.go", "return encodeCursor(lastKey), nil", "lastKey = entry.GetKey()\nreturn encodeCursor(lastKey), nil"}},
 	},
 	{
 		name: "missing fsync of bodies", scenario: "TestPowerLoss", expected: lostBody,

@@ -24,12 +24,12 @@ var removedSafeguards = []struct {
 		substitution{"control/consensus/term_records.go", "term != committed.Term", "false"},
 	},
 	{
-		"expiry of a client's deadline", "gateway", "TestIndexGetsTheClientsDeadline",
-		substitution{"gateway/client_deadline.go", "min(write.DeadlineMs, write.KeepUntilMs)", "write.DeadlineMs"},
+		"expiry of a client's deadline", "gateway/writepath", "TestIndexGetsTheClientsDeadline",
+		substitution{"gateway/writepath/client_deadline.go", "min(write.DeadlineMs, write.KeepUntilMs)", "write.DeadlineMs"},
 	},
 	{
-		"routes of a client's deadline", "gateway", "TestIndexGetsTheClientsDeadline",
-		substitution{"gateway/client_deadline.go", "case digest != ", "case false && digest != "},
+		"routes of a client's deadline", "gateway/writepath", "TestIndexGetsTheClientsDeadline",
+		substitution{"gateway/writepath/client_deadline.go", "case digest != ", "case false && digest != "},
 	},
 	{
 		"wait in a socket's buffer", "platform/socket", "TestWaitInSocketBufferCountsUntilItsRequestEnds",

@@ -65,11 +65,11 @@ var simulatedDefects = []struct {
 	},
 	{
 		"gateway skips a key between pages", "", simulation.CompleteScans,
-		substitution{"gateway/list.go", "after), 0)", "after), 0)\nif len(after) > 0 {\nstart[len(start)-2]++\n}"},
+		substitution{"gateway/readpath/list.go", "after), 0)", "after), 0)\nif len(after) > 0 {\nstart[len(start)-2]++\n}"},
 	},
 	{
 		"gateway forgets an unanswered commit", "", simulation.AtMostOnce,
-		substitution{"gateway/indexclient/commit.go", "item.MayHaveApplied = true", ""},
+		substitution{"gateway/writepath/commit.go", "isUnanswered && ", "false && isUnanswered && "},
 	},
 }
 

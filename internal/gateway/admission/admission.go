@@ -98,8 +98,8 @@ func (s *Scheduler) AdmitWorkers(tenantID uint64, count int) (lease fairshare.Le
 
 // Client is the sender of a request.
 type Client interface {
-	// IsDisconnected reports whether the client has reset its connection. If not, doing so wakes the request's task.
-	IsDisconnected() bool
+	// IsDisconnected reports whether the client has reset its connection. If not, doing so wakes task.
+	IsDisconnected(task *eventloop.Task) bool
 }
 
 // Request describes who waits, and for how long.
@@ -112,7 +112,7 @@ type Request struct {
 }
 
 // IsAbandoned reports whether nobody waits for the response.
-func (r Request) IsAbandoned() bool { return r.Client != nil && r.Client.IsDisconnected() }
+func (r Request) IsAbandoned() bool { return r.Client != nil && r.Client.IsDisconnected(r.Task) }
 
 func (r Request) waitUntil(isGranted func() bool) {
 	deadline := r.Deadline.Add(-time.Until(r.Deadline) / 2)

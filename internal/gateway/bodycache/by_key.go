@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // KeyValue is the value that a key had when it was cached. It is current only if a head has Hash.
@@ -37,3 +38,6 @@ func (c *Cache) AddByKey(indexKey []byte, hash body.Hash, data []byte) {
 	defer shard.Unlock()
 	shard.Put(entryKey[:], hash[:], data)
 }
+
+// IsCachedByKey reports whether a value of size bytes is cached under its key, here and in its index leader.
+func IsCachedByKey(size int) bool { return size > 0 && size <= wire.MaxCachedValueSize }

@@ -3,6 +3,7 @@ package bodycache
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -95,4 +96,11 @@ func divideCache(capacityBytes uint64, usedBytes [len(sizeClasses)]uint64) (limi
 	}
 	grantUpTo(len(limits)-1, capacityBytes)
 	return limits
+}
+
+// ScopeHash separates the tenants' cache entries and fetches. The latency of a get would otherwise show whether
+// another tenant uses the same bytes. Equal results for different bodies are as hard to find as equal hashes.
+func ScopeHash(tenantID uint64, hash body.Hash) body.Hash {
+	binary.LittleEndian.PutUint64(hash[8:], binary.LittleEndian.Uint64(hash[8:])^tenantID)
+	return hash
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -25,6 +26,9 @@ const indexGroupID = clustermap.RootGroupID + 1
 
 // Tenants lists the names of the tenants, which are also their tokens. Ids count from 1.
 var Tenants = [...]string{"first", "second"}
+
+// ReadOnlyToken belongs to the first tenant.
+const ReadOnlyToken = "read-only"
 
 // ValueKey is the only key with a body, which is Value.
 const ValueKey = "with-value"
@@ -70,7 +74,7 @@ func Start(t *testing.T) *gateway.Gateway {
 
 type promptInput struct{}
 
-func (promptInput) IsDisconnected() bool { return false }
+func (promptInput) IsDisconnected(*eventloop.Task) bool { return false }
 
 func (promptInput) IsBatched() bool { return false }
 
@@ -85,6 +89,8 @@ func watchTenants(ctx context.Context, _ *rpc.Incoming, request *wire.WatchTenan
 		hash := clustermap.HashToken([]byte(name))
 		delta.Tenants = append(delta.Tenants, &wire.Tenant{Id: uint64(index + 1), Name: name, ModifiedVersion: 1, Tokens: []*wire.Token{{Id: name, Hash: hash[:]}}})
 	}
+	hash := clustermap.HashToken([]byte(ReadOnlyToken))
+	delta.Tenants[0].Tokens = append(delta.Tenants[0].Tokens, &wire.Token{Id: ReadOnlyToken, Hash: hash[:], IsReadOnly: true})
 	return &wire.WatchTenantsResponse{Delta: delta, HasRootContact: true}, nil
 }
 

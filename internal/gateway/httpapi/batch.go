@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/inflight"
 )
 
 var errValueNotBatched = apierror.Errorf(http.StatusMisdirectedRequest, "value_not_batched",
@@ -23,7 +24,7 @@ func serveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) {
 	}
 	if err != nil {
 		writeError(ctx, err)
-		httpio.RecordOutcome(ctx, operation, gateway.KindWrite, err)
+		httpio.RecordOutcome(ctx, operation, inflight.KindWrite, err)
 		return
 	}
 	ctx.SetBatch(frames, operation.ShareGrant(grant))

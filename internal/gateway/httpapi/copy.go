@@ -8,23 +8,28 @@ import (
 	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
-	"github.com/corvane/certkv/internal/gateway/tenants"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
-// serveWriteWithoutValue serves a copy (POST) or the renewal of an expiry (PATCH).
-func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
-	attributes, attributesErr := parseAttributes(&ctx.Request.Header, query)
-	options, err := parseWriteOptions(&ctx.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(grant), attributesErr, err); err != nil {
+// serveWriteWithoutValue serves a copy (POST) or the update of an expiry (PATCH).
+func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte, query url.Values) error {
+	writer, err := operation.OpenWriter(inflight.ActionWrite)
+	if err != nil {
 		return err
 	}
-	var source gateway.CopySource
+	attributes, attributesErr := parseAttributes(&ctx.Request.Header, query)
+	options, err := parseWriteOptions(&ctx.Request.Header)
+	if err := cmp.Or(attributesErr, err); err != nil {
+		return err
+	}
+	var source writepath.CopySource
 	if ctx.IsPost() {
 		if source, err = parseCopySource(query); err != nil {
 			return err
@@ -35,9 +40,9 @@ func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operati
 	}
 	var result *wire.WriteResult
 	if ctx.IsPost() {
-		result, err = operation.Copy(key, source, attributes, options)
+		result, err = writer.Copy(key, source, attributes, options)
 	} else {
-		result, err = operation.RenewExpiry(key, attributes, options)
+		result, err = writer.UpdateExpiry(key, attributes, options)
 	}
 	if err != nil {
 		return err
@@ -45,7 +50,7 @@ func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operati
 	// The stored result of a repeated request has no hash or size.
 	content := map[string]any{"version": strconv.FormatUint(result.Version, 10), "expires_at": nil}
 	if result.ExpiresAtMs != 0 {
-		content["expires_at"] = gateway.ConvertExpiry(result.ExpiresAtMs)
+		content["expires_at"] = limits.ConvertExpiry(result.ExpiresAtMs)
 	}
 	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(nil, result.Version))
 	return httpio.WriteJSON(ctx, http.StatusOK, content)
@@ -73,13 +78,13 @@ func selectContentType(ctx *httpserver.Exchange, contentType string) (string, er
 	return "", apierror.Invalidf("header_unsupported", "Content-Type is %.100q, but a renewal changes only the expiry", contentType)
 }
 
-func parseCopySource(query url.Values) (source gateway.CopySource, err error) {
+func parseCopySource(query url.Values) (source writepath.CopySource, err error) {
 	if query.Has("from_key") == query.Has("from_hash") {
 		return source, apierror.Invalidf("query_invalid", "POST needs exactly one of from_key and from_hash; use PUT to store a value")
 	}
 	if query.Has("from_key") {
 		source.Key = []byte(query.Get("from_key"))
-		return source, gateway.ValidateKey(source.Key)
+		return source, limits.ValidateKey(source.Key)
 	}
 	if source.Hash, err = body.ParseHash(query.Get("from_hash")); err != nil {
 		return source, apierror.Invalidf("from_hash_invalid", "from_hash is %.100q; expected 64 hexadecimal digits", query.Get("from_hash"))

@@ -1,30 +1,34 @@
 package httpapi
 
 import (
-	"cmp"
 	"net/http"
 	"net/url"
 
-	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
-	"github.com/corvane/certkv/internal/gateway/tenants"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 // maxDeleteBodyBytes allows for a page of keys that consist of \u escapes.
-const maxDeleteBodyBytes = gateway.MaxListLimit * (6*gateway.MaxKeySize + 64)
+const maxDeleteBodyBytes = limits.MaxListLimit * (6*limits.MaxKeySize + 64)
 
-func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, query url.Values) error {
+func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
+	writer, err := operation.OpenWriter(inflight.ActionDelete)
+	if err != nil {
+		return err
+	}
 	listQuery, err := httpio.ParseListQuery(query)
-	if err := cmp.Or(tenants.CheckWritable(grant), err); err != nil {
+	if err != nil {
 		return err
 	}
 	if len(listQuery.Prefix) == 0 && query.Get("all") != "true" {
 		return apierror.Invalidf("prefix_empty", "prefix is empty; pass all=true to delete every key")
 	}
-	deletedCount, cursor, err := operation.DeletePage(listQuery)
+	deletedCount, cursor, err := writer.DeletePage(listQuery)
 	if err != nil {
 		return err
 	}
@@ -37,7 +41,7 @@ func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, g
 
 // listedVersion may be a whole entry of a list, whose other fields follow from its version.
 type listedVersion struct {
-	gateway.KeyVersion
+	writepath.KeyVersion
 	Hash        skippedField `json:"hash"`
 	Size        skippedField `json:"size"`
 	ExpiresAt   skippedField `json:"expires_at"`
@@ -49,12 +53,13 @@ type skippedField struct{}
 
 func (*skippedField) UnmarshalJSON([]byte) error { return nil }
 
-func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant) error {
-	if err := tenants.CheckWritable(grant); err != nil {
+func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation) error {
+	writer, err := operation.OpenWriter(inflight.ActionDelete)
+	if err != nil {
 		return err
 	}
 	source, _ := ctx.GetBody()
-	upload, err := operation.ReadBoundedValue(source, maxDeleteBodyBytes)
+	upload, err := writer.ReadBoundedValue(source, maxDeleteBodyBytes)
 	if err != nil {
 		return err
 	}
@@ -62,19 +67,19 @@ func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation,
 	operation.PrepareToProcess(upload.Size)
 	// The array bounds the memory for a body of many empty entries. Its last element detects an excess.
 	var request struct {
-		Delete *[gateway.MaxListLimit + 1]*listedVersion `json:"delete"`
+		Delete *[limits.MaxListLimit + 1]*listedVersion `json:"delete"`
 	}
 	content := upload.JoinParts()
 	if httpio.DecodeFields(content, &request) != nil || request.Delete == nil {
 		return apierror.Invalidf("body_invalid", `the request body is %.100q; expected {"delete": [{"key": KEY, "version": "N"}]} and no other fields`, content)
 	}
-	var versions []gateway.KeyVersion
+	var versions []writepath.KeyVersion
 	for _, entry := range request.Delete {
 		if entry != nil {
 			versions = append(versions, entry.KeyVersion)
 		}
 	}
-	deletedCount, err := operation.DeleteVersions(versions)
+	deletedCount, err := writer.DeleteVersions(versions)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 const md5Header = "Content-MD5"
@@ -26,11 +27,11 @@ var (
 // digestChecker hashes an upload at most once per algorithm, however many members name it.
 type digestChecker struct {
 	operation *gateway.Operation
-	upload    *gateway.Upload
+	upload    *writepath.Upload
 	digests   map[string]string // in base64, by algorithm
 }
 
-func checkDigests(headers *fasthttp.RequestHeader, operation *gateway.Operation, upload *gateway.Upload) error {
+func checkDigests(headers *fasthttp.RequestHeader, operation *gateway.Operation, upload *writepath.Upload) error {
 	checker := digestChecker{operation, upload, map[string]string{}}
 	for _, name := range digestHeaders {
 		if lines := headers.PeekAll(name); len(lines) > 0 {

@@ -9,20 +9,21 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
 )
 
 // ServeError implements httpserver.Handler.
 func (*server) ServeError(ctx *httpserver.Exchange, err error) {
 	if netErr, ok := errors.AsType[net.Error](err); ok && netErr.Timeout() {
-		writeError(ctx, gateway.NewUploadError(0, os.ErrDeadlineExceeded))
+		writeError(ctx, inflight.NewUploadError(0, os.ErrDeadlineExceeded))
 		return
 	}
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		writeError(ctx, apierror.Invalidf("headers_too_long", "the request line and headers exceed the limit of %d bytes; the limit of a key is %d", httpserver.MaxHeaderBytes, gateway.MaxKeySize))
+		writeError(ctx, apierror.Invalidf("headers_too_long", "the request line and headers exceed the limit of %d bytes; the limit of a key is %d", httpserver.MaxHeaderBytes, limits.MaxKeySize))
 		return
 	}
 	if errors.Is(err, httpserver.ErrTooManyFields) {

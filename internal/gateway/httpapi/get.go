@@ -6,30 +6,17 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
-	"sync"
-
-	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/encoding/batch"
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
-	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/readpath"
 )
-
-// pendingGet is a get or a head request that waits for its lookup. It has what the response needs of the request's header.
-type pendingGet struct {
-	tenantRequest
-	ifMatch, ifNoneMatch httpio.TagList
-	// Each is empty if the header is absent.
-	ifMatchText, rangeText, ifRange string
-}
-
-var pendingGetPool = sync.Pool{New: func() any { return new(pendingGet) }}
 
 // startGet suspends the exchange, unless it returns an error.
 func startGet(ctx *httpserver.Exchange, request *tenantRequest, key []byte) error {
@@ -38,64 +25,57 @@ func startGet(ctx *httpserver.Exchange, request *tenantRequest, key []byte) erro
 	if err != nil {
 		return err
 	}
-	if err := request.operation.PrepareGet(key); err != nil {
-		return err
+	get := httpio.Get{
+		Operation: request.operation, Respond: respondToGet, IsDeadlineRequested: request.isDeadlineRequested,
+		Request:   readpath.GetRequest{Key: key, OmitsValue: ctx.IsHead(), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch},
+		RangeText: string(headers.Peek("Range")),
 	}
-	get := pendingGetPool.Get().(*pendingGet)
-	*get = pendingGet{tenantRequest: *request, ifMatch: ifMatch, ifNoneMatch: ifNoneMatch, rangeText: string(headers.Peek("Range"))}
 	if ifMatch.IsPresent {
-		get.ifMatchText = string(headers.Peek("If-Match"))
+		get.IfMatchText = string(headers.Peek("If-Match"))
 	}
-	if get.rangeText != "" {
-		get.ifRange = string(headers.Peek("If-Range"))
+	if get.RangeText != "" {
+		get.Request.Range, get.Request.IfRange = parseRange(get.RangeText), parseIfRange(headers.Peek("If-Range"))
 	}
-	ctx.Suspend(get)
+	if ctx.IsBatched() {
+		get.Request.MaxValueSize = batch.MaxValueBytes
+	}
+	httpio.StartGet(ctx, get)
 	return nil
 }
 
-// StartWait implements httpserver.Continuation.
-func (g *pendingGet) StartWait(resume func(*eventloop.Task)) { g.operation.StartLookup(resume) }
-
-// FinishRequest implements httpserver.Continuation.
-func (g *pendingGet) FinishRequest(ctx *httpserver.Exchange) {
-	g.finishResponse(ctx, g.setResponse(ctx))
-	pendingGetPool.Put(g)
+func respondToGet(ctx *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
+	request := tenantRequest{operation: get.Operation, kind: inflight.KindRead, isDeadlineRequested: get.IsDeadlineRequested}
+	request.finishResponse(ctx, setGetResponse(ctx, get, result))
 }
 
-func (g *pendingGet) setResponse(ctx *httpserver.Exchange) error {
-	var selected body.Range
-	var isRange, exceedsFrame bool
-	head, value, err := g.operation.FinishGet(ctx.Task, func(head *wire.Head) (body.Range, bool) {
-		needsValue := !ctx.IsHead() && !g.ifNoneMatch.Contains(head.Version) && (!g.ifMatch.IsPresent || g.ifMatch.Contains(head.Version))
-		selected, isRange = g.selectRange(head)
-		isRange = isRange && needsValue
-		exceedsFrame = needsValue && ctx.IsBatched() && head.Size > batch.MaxValueBytes
-		return selected, needsValue && !exceedsFrame && (!isRange || selected.Len() > 0)
-	})
-	if err != nil {
-		return err
+func setGetResponse(ctx *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) error {
+	if result.Err != nil {
+		return result.Err
 	}
-	if exceedsFrame {
-		g.operation.PrepayRepetition()
+	head, headers := result.Head, &ctx.Response.Header
+	switch result.Outcome {
+	case readpath.OutcomeWholeValue:
+		ctx.SetValue(result.Value)
+	case readpath.OutcomeRange:
+		ctx.SetStatusCode(http.StatusPartialContent)
+		headers.SetContentRange(result.Range.Start, result.Range.End-1, int(head.Size))
+		ctx.SetValue(result.Value)
+	case readpath.OutcomeHeadOnly:
+		headers.SetContentLength(int(head.Size))
+	case readpath.OutcomeNotModified:
+		ctx.SetStatusCode(http.StatusNotModified)
+	case readpath.OutcomeConditionFailed:
+		return apierror.Errorf(http.StatusPreconditionFailed, "precondition_failed",
+			"If-Match is %.100s, but the version is %d", get.IfMatchText, head.Version)
+	case readpath.OutcomeEmptyRange:
+		headers.Set("Content-Range", fmt.Sprintf("bytes */%d", head.Size))
+		return apierror.Errorf(http.StatusRequestedRangeNotSatisfiable, "range_invalid",
+			"Range %.100q selects no bytes of a value of %d bytes", get.RangeText, head.Size)
+	case readpath.OutcomeValueTooLarge:
+		get.Operation.PrepayRepetition()
 		return errValueNotBatched
 	}
-	if g.ifMatch.IsPresent && !g.ifMatch.Contains(head.Version) {
-		return apierror.Errorf(http.StatusPreconditionFailed, "precondition_failed", "If-Match is %.100s, but the version is %d", g.ifMatchText, head.Version)
-	}
-	if isRange {
-		if err := g.setRangeHeaders(ctx, selected, int(head.Size)); err != nil {
-			return err
-		}
-	}
 	setHeadHeaders(ctx, head)
-	switch {
-	case g.ifNoneMatch.Contains(head.Version):
-		ctx.SetStatusCode(http.StatusNotModified)
-	case ctx.IsHead():
-		ctx.Response.Header.SetContentLength(int(head.Size))
-	default:
-		ctx.SetValue(value)
-	}
 	return nil
 }
 
@@ -112,35 +92,10 @@ func setHeadHeaders(ctx *httpserver.Exchange, head *wire.Head) {
 		headers.SetCanonical([]byte("X-Metadata"), httpio.AppendASCIIJSON(nil, head.Metadata))
 	}
 	if head.ExpiresAtMs != 0 {
-		ctx.AddField("X-Expires-At", strconv.AppendInt(scratch[:0], gateway.ConvertExpiry(head.ExpiresAtMs), 10))
+		ctx.AddField("X-Expires-At", strconv.AppendInt(scratch[:0], limits.ConvertExpiry(head.ExpiresAtMs), 10))
 	}
 }
 
 func appendETag(destination []byte, version uint64) []byte {
 	return append(strconv.AppendUint(append(destination, '"'), version, 10), '"')
-}
-
-// selectRange returns a single byte range, which is empty if the header is invalid. As HTTP permits, several ranges
-// or another unit get the whole value.
-func (g *pendingGet) selectRange(head *wire.Head) (selected body.Range, isRange bool) {
-	size := int(head.Size)
-	if !strings.HasPrefix(g.rangeText, "bytes=") || strings.Contains(g.rangeText, ",") || g.ifRange != "" && g.ifRange != string(appendETag(nil, head.Version)) {
-		return body.Range{End: size}, false
-	}
-	first, last, err := fasthttp.ParseByteRange(clampRange(g.rangeText), size)
-	if err != nil || first > last {
-		return body.Range{}, true
-	}
-	return body.Range{Start: first, End: last + 1}, true
-}
-
-func (g *pendingGet) setRangeHeaders(ctx *httpserver.Exchange, selected body.Range, size int) error {
-	if selected.Len() == 0 {
-		ctx.Response.Header.Set("Content-Range", fmt.Sprintf("bytes */%d", size))
-		return apierror.Errorf(http.StatusRequestedRangeNotSatisfiable, "range_invalid",
-			"Range %.100q selects no bytes of a value of %d bytes", g.rangeText, size)
-	}
-	ctx.SetStatusCode(http.StatusPartialContent)
-	ctx.Response.Header.SetContentRange(selected.Start, selected.End-1, size)
-	return nil
 }

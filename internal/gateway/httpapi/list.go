@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/limits"
 )
 
 func serveList(ctx *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
@@ -17,13 +18,15 @@ func serveList(ctx *httpserver.Exchange, operation *gateway.Operation, query url
 		return err
 	}
 	page := []byte(`{"keys":[`)
-	visit := func(entry wire.ListEntry) { page = appendListEntry(operation.GrowPage(page, listQuery.Limit), entry) }
+	visit := func(entry wire.ListEntry) {
+		page = appendListEntry(operation.Reader.GrowPage(page, listQuery.Limit), entry)
+	}
 	var cursor string
 	if delimiter := query.Get("delimiter"); delimiter == "" {
-		cursor, err = operation.List(listQuery, visit)
+		cursor, err = operation.Reader.List(listQuery, visit)
 	} else {
 		var prefixes []string
-		prefixes, cursor, err = operation.ListDelimited(listQuery, []byte(delimiter), visit)
+		prefixes, cursor, err = operation.Reader.ListDelimited(listQuery, []byte(delimiter), visit)
 		page = appendJSONStrings(append(page, `],"prefixes":[`...), prefixes)
 	}
 	if cursor == "" {
@@ -62,5 +65,5 @@ func appendHeadFields(destination []byte, version uint64, hash []byte, size uint
 	if expiresAtMs == 0 {
 		return append(destination, "null"...)
 	}
-	return strconv.AppendInt(destination, gateway.ConvertExpiry(expiresAtMs), 10)
+	return strconv.AppendInt(destination, limits.ConvertExpiry(expiresAtMs), 10)
 }

@@ -33,11 +33,11 @@ func (s *server) route(ctx *httpserver.Exchange, operation *gateway.Operation, p
 		return err
 	}
 	if bytes.HasPrefix(path, []byte(keyPathPrefix)) {
-		return s.serveTenant(ctx, operation, path)
+		return serveTenant(ctx, operation, path)
 	}
 	switch string(path) {
 	case listPath, keyQueryPath, usagePath:
-		return s.serveTenant(ctx, operation, path)
+		return serveTenant(ctx, operation, path)
 	case batch.Path:
 		serveBatch(ctx, operation)
 		return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
@@ -50,24 +51,22 @@ func authenticateTenant(ctx *httpserver.Exchange, operation *gateway.Operation) 
 
 // tenantRequest is what the end of a response needs of its request.
 type tenantRequest struct {
-	gateway            *gateway.Gateway
-	operation          *gateway.Operation
-	tenantID           uint64
-	kind               gateway.RequestKind
-	isRenewalRequested bool
+	operation           *gateway.Operation
+	kind                inflight.RequestKind
+	isDeadlineRequested bool
 }
 
 // serveTenant writes its own errors, so that it can record the status.
-func (s *server) serveTenant(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
-	request := tenantRequest{gateway: s.gateway, operation: operation, kind: gateway.KindWrite}
+func serveTenant(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
+	request := tenantRequest{operation: operation, kind: inflight.KindWrite}
 	if string(path) == listPath && ctx.IsGet() {
-		request.kind = gateway.KindList
+		request.kind = inflight.KindList
 	} else if ctx.IsGet() || ctx.IsHead() {
-		request.kind = gateway.KindRead
+		request.kind = inflight.KindRead
 	}
 	grant, err := authenticateTenant(ctx, operation)
 	if err == nil {
-		request.tenantID, request.isRenewalRequested = grant.Tenant.ID, isRenewalRequested(&ctx.Request.Header)
+		request.isDeadlineRequested = isDeadlineRequested(&ctx.Request.Header)
 		err = request.runOperation(ctx, grant, path)
 	}
 	if !ctx.IsSuspended() {
@@ -77,7 +76,7 @@ func (s *server) serveTenant(ctx *httpserver.Exchange, operation *gateway.Operat
 }
 
 func (r *tenantRequest) finishResponse(ctx *httpserver.Exchange, err error) {
-	r.renewDeadline(ctx, err)
+	r.issueDeadline(ctx, err)
 	if err != nil {
 		writeError(ctx, err)
 	}
@@ -98,7 +97,7 @@ func (r *tenantRequest) runOperation(ctx *httpserver.Exchange, grant clustermap.
 	}
 	switch string(path) {
 	case listPath:
-		return serveKeys(ctx, operation, grant, query)
+		return serveKeys(ctx, operation, query)
 	case usagePath:
 		return serveUsage(ctx, operation, grant.Tenant)
 	}
@@ -110,21 +109,21 @@ func (r *tenantRequest) runOperation(ctx *httpserver.Exchange, grant clustermap.
 	case ctx.IsGet() || ctx.IsHead():
 		return startGet(ctx, r, key)
 	case ctx.IsPut():
-		return servePut(ctx, operation, grant, key, query)
+		return servePut(ctx, operation, key, query)
 	case ctx.IsDelete():
-		return serveDelete(ctx, operation, grant, key)
+		return serveDelete(ctx, operation, key)
 	}
-	return serveWriteWithoutValue(ctx, operation, grant, key, query)
+	return serveWriteWithoutValue(ctx, operation, key, query)
 }
 
-func serveKeys(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, query url.Values) error {
+func serveKeys(ctx *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
 	switch {
 	case ctx.IsGet():
 		return serveList(ctx, operation, query)
 	case ctx.IsPost():
-		return serveDeleteVersions(ctx, operation, grant)
+		return serveDeleteVersions(ctx, operation)
 	}
-	return serveDeletePrefix(ctx, operation, grant, query)
+	return serveDeletePrefix(ctx, operation, query)
 }
 
 // parseKey takes keyQueryPath or a path with keyPathPrefix.
@@ -136,7 +135,7 @@ func parseKey(path []byte, query url.Values) ([]byte, error) {
 }
 
 func serveUsage(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
-	keyCount, valueBytes, err := operation.GetUsage()
+	keyCount, valueBytes, err := operation.Reader.GetUsage()
 	if err != nil {
 		return err
 	}

@@ -8,70 +8,79 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
-	"github.com/corvane/certkv/internal/gateway/tenants"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
-func servePut(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte, query url.Values) error {
+func servePut(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte, query url.Values) error {
 	// Whatever can be refused without the value is refused before it takes memory.
-	attributes, options, err := parsePut(&ctx.Request.Header, grant, key, query)
+	writer, err := operation.OpenWriter(inflight.ActionWrite)
 	if err != nil {
 		return err
 	}
-	if err := operation.CheckQuota(options); err != nil {
+	attributes, options, err := parsePut(&ctx.Request.Header, key, query)
+	if err != nil {
 		return err
 	}
-	upload, err := operation.ReadValue(ctx.GetBody())
+	if err := writer.CheckQuota(options); err != nil {
+		return err
+	}
+	upload, err := writer.ReadValue(ctx.GetBody())
 	if err != nil {
 		return err
 	}
 	if err := checkUpload(&ctx.Request.Header, operation, upload); err != nil {
 		return err
 	}
-	result, err := operation.Put(key, upload, attributes, options)
+	result, err := writer.Put(key, upload, attributes, options)
 	if err == nil {
 		writePutResult(ctx, upload, result)
 	}
 	return err
 }
 
-func parsePut(headers *fasthttp.RequestHeader, grant clustermap.Grant, key []byte, query url.Values) (gateway.Attributes, gateway.WriteOptions, error) {
+func parsePut(headers *fasthttp.RequestHeader, key []byte, query url.Values) (writepath.Attributes, writepath.Options, error) {
 	attributes, attributesErr := parseAttributes(headers, query)
 	options, optionsErr := parseWriteOptions(headers)
-	return attributes, options, cmp.Or(tenants.CheckWritable(grant), gateway.ValidateKey(key), attributesErr, optionsErr)
+	return attributes, options, cmp.Or(limits.ValidateKey(key), attributesErr, optionsErr)
 }
 
-func checkUpload(headers *fasthttp.RequestHeader, operation *gateway.Operation, upload *gateway.Upload) error {
+func checkUpload(headers *fasthttp.RequestHeader, operation *gateway.Operation, upload *writepath.Upload) error {
 	return cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkDigests(headers, operation, upload))
 }
 
-func writePutResult(ctx *httpserver.Exchange, upload *gateway.Upload, result *wire.WriteResult) {
+func writePutResult(ctx *httpserver.Exchange, upload *writepath.Upload, result *wire.WriteResult) {
 	var scratch [192]byte
 	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(scratch[:0], result.Version))
 	ctx.SetContentType(httpio.JSONContentType)
 	ctx.SetBody(append(appendHeadFields(append(scratch[:0], '{'), result.Version, upload.Hash[:], uint32(upload.Size), result.ExpiresAtMs), '}'))
 }
 
-func serveDelete(ctx *httpserver.Exchange, operation *gateway.Operation, grant clustermap.Grant, key []byte) error {
+func serveDelete(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte) error {
+	writer, err := operation.OpenWriter(inflight.ActionDelete)
+	if err != nil {
+		return err
+	}
 	options, err := parseWriteOptions(&ctx.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(grant), err); err != nil {
+	if err != nil {
 		return err
 	}
 	ctx.SetStatusCode(http.StatusNoContent)
-	return operation.Delete(key, options)
+	return writer.Delete(key, options)
 }
 
-func parseAttributes(headers *fasthttp.RequestHeader, query url.Values) (gateway.Attributes, error) {
+func parseAttributes(headers *fasthttp.RequestHeader, query url.Values) (writepath.Attributes, error) {
 	ttl, ttlErr := httpio.ParsePositive(query, "ttl", 0)
 	expiresAt, expiresErr := httpio.ParsePositive(query, "expires_at", 0)
 	metadata := attribute.DecodeMetadata(headers.Peek("X-Metadata"))
-	attributes := gateway.Attributes{ContentType: string(headers.ContentType()), Metadata: metadata, TTLSeconds: ttl, ExpiresAt: expiresAt}
+	attributes := writepath.Attributes{ContentType: string(headers.ContentType()), Metadata: metadata, TTLSeconds: ttl, ExpiresAt: expiresAt}
 	return attributes, cmp.Or(ttlErr, expiresErr, attributes.Validate())
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/inflight"
 )
 
 // AdmitRequest admits operation at the fixed cost of its request.
@@ -28,11 +29,11 @@ func AdmitRequest(ctx *httpserver.Exchange, operation *gateway.Operation, tenant
 }
 
 // RecordOutcome follows the setting of the response to a tenant's request.
-func RecordOutcome(ctx *httpserver.Exchange, operation *gateway.Operation, kind gateway.RequestKind, failure error) {
+func RecordOutcome(ctx *httpserver.Exchange, operation *gateway.Operation, kind inflight.RequestKind, failure error) {
 	if ctx.IsTimingRequested {
 		ctx.Response.Header.Set("Server-Timing", operation.FormatTiming())
 	}
-	outcome := gateway.Outcome{Kind: kind, Status: ctx.Response.StatusCode()}
+	outcome := inflight.Outcome{Kind: kind, Status: ctx.Response.StatusCode()}
 	// This gateway may be the one that is cut off. A proxy that selects a gateway per connection would send it each retry.
 	if outcome.Status == http.StatusServiceUnavailable && failure != nil {
 		code := apierror.Classify(failure).Code
@@ -50,7 +51,7 @@ func ReadBody(ctx *httpserver.Exchange, maxBytes int) ([]byte, error) {
 	case len(content) > maxBytes:
 		return nil, apierror.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
 	case err != nil:
-		return nil, gateway.NewUploadError(len(content), err)
+		return nil, inflight.NewUploadError(len(content), err)
 	}
 	return content, nil
 }

@@ -9,9 +9,10 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 	"github.com/valyala/fasthttp"
 
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/readpath"
 )
 
 // GetBearerToken returns the token of the Authorization header, or nil.
@@ -53,12 +54,12 @@ func ParsePositive(query url.Values, name string, fallback int64) (int64, error)
 }
 
 // ParseListQuery reads the parameters of a list. An empty parameter counts as absent.
-func ParseListQuery(query url.Values) (gateway.ListQuery, error) {
+func ParseListQuery(query url.Values) (readpath.ListQuery, error) {
 	if query.Get("limit") == "" {
 		query.Del("limit")
 	}
-	limit, err := ParsePositive(query, "limit", gateway.MaxListLimit)
-	return gateway.ListQuery{
+	limit, err := ParsePositive(query, "limit", limits.MaxListLimit)
+	return readpath.ListQuery{
 		Prefix: []byte(query.Get("prefix")), StartAfter: []byte(query.Get("start_after")), Cursor: []byte(query.Get("cursor")), Limit: int(limit),
 	}, err
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/encoding/batch"
-	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
@@ -28,7 +28,7 @@ type runningBatch struct {
 	connection             *socket.PolledConn
 	owner                  *eventloop.Task
 	startedAt, arrivalTime time.Time
-	grant                  *gateway.SharedGrant
+	grant                  *inflight.SharedGrant
 	frames                 []batch.Frame
 	startedCount           atomic.Int32
 
@@ -39,7 +39,7 @@ type runningBatch struct {
 }
 
 // SetBatch makes the server pass each frame to the Handler, in a task of its own, and respond with their responses.
-func (e *Exchange) SetBatch(frames []batch.Frame, grant *gateway.SharedGrant) {
+func (e *Exchange) SetBatch(frames []batch.Frame, grant *inflight.SharedGrant) {
 	e.frames, e.batchGrant = frames, grant
 	header := &e.Response.Header
 	header.SetContentType(batch.ContentType)
@@ -55,7 +55,7 @@ func (e *Exchange) SetBatch(frames []batch.Frame, grant *gateway.SharedGrant) {
 func (e *Exchange) IsBatched() bool { return e.batch != nil }
 
 // GetBatchGrant returns the grant of SetBatch to an operation of that batch.
-func (e *Exchange) GetBatchGrant() *gateway.SharedGrant { return e.batch.grant }
+func (e *Exchange) GetBatchGrant() *inflight.SharedGrant { return e.batch.grant }
 
 // answerBatch returns once all operations have ended, also if the connection fails.
 func (s *Server) answerBatch(parent *Exchange, isReusable bool) error {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/limits"
 )
 
 const (
@@ -92,7 +92,7 @@ func (r *bodyReader) Read(destination []byte) (count int, err error) {
 	}
 	input := &r.exchange.input
 	if r.byteCount >= r.renewalOffset {
-		input.renewDeadline(min(gateway.GetUploadTimeout(r.byteCount), maxUploadStall))
+		input.renewDeadline(min(limits.GetUploadTimeout(r.byteCount), maxUploadStall))
 		r.renewalOffset = r.byteCount + progressBytes
 	}
 	if r.chunks != nil {

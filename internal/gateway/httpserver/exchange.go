@@ -9,7 +9,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/encoding/batch"
-	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/readpath"
 	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
@@ -41,7 +42,7 @@ type Exchange struct {
 	ShouldReconnect bool
 	// Holder, if set, keeps the response's body valid. It is closed once the response has been sent.
 	Holder interface {
-		SendParts(output gateway.Output, parts [][]byte, onSpilled func()) error
+		SendParts(output inflight.Output, parts [][]byte, onSpilled func()) error
 		// TakeAdmission returns the lease that bounds the memory of a small response. Close then leaves it.
 		TakeAdmission() fairshare.Lease
 		Close()
@@ -75,11 +76,11 @@ type messages struct {
 	// parsedByteCount is the input that Request.Header has held since it was allocated.
 	parsedByteCount int
 	// One of these, unless both are nil, is the response's body.
-	download *gateway.Download
+	download *readpath.Download
 	parts    [][]byte
 	// These are set for a request that is a batch.
 	frames     []batch.Frame
-	batchGrant *gateway.SharedGrant
+	batchGrant *inflight.SharedGrant
 }
 
 func (s *Server) takeExchange(task *eventloop.Task, connection *socket.PolledConn, startedAt time.Time) *Exchange {
@@ -117,7 +118,7 @@ func (e *Exchange) releaseMessages() {
 func (e *Exchange) IsHead() bool { return e.isHead }
 
 // SetValue makes value the body of the response.
-func (e *Exchange) SetValue(value gateway.Value) {
+func (e *Exchange) SetValue(value readpath.Value) {
 	if e.download = value.Download; e.download == nil {
 		e.Response.SetBodyRaw(value.Data)
 	} else {
@@ -148,10 +149,11 @@ func (e *Exchange) GetArrivalTime() time.Time {
 }
 
 // IsDisconnected implements admission.Client.
-func (e *Exchange) IsDisconnected() bool {
+func (e *Exchange) IsDisconnected(task *eventloop.Task) bool {
 	if e.IsBatched() {
-		return e.batch.isDisconnected(e.Task)
+		return e.batch.isDisconnected(task)
 	}
+	e.input.connection.Task = task // A suspended request continues in another task.
 	return e.input.connection.IsDisconnected()
 }
 

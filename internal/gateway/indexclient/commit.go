@@ -14,9 +14,6 @@ const maxWritesPerRequest = 512
 type Commit struct {
 	Write   wire.Write // without a key, only the group's time is requested
 	GroupID uint32
-	// MayHaveApplied is set by an attempt that got no answer. Until it is canceled, the write's deadline is
-	// fixed, and its outcome is the group's stored result or unknown.
-	MayHaveApplied bool
 	// Result and the leader's MapEpoch are set by an attempt that succeeds.
 	Result   *wire.WriteResult
 	MapEpoch uint64
@@ -26,7 +23,7 @@ type Commit struct {
 	err      error
 }
 
-// Commit sends the write to its group's leader.
+// Commit sends the write to its group's leader. After an error with rpc.CodeUnknown, it may have applied.
 func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time) error {
 	commit.deadline = deadline
 	commit.finished.Reset()
@@ -67,8 +64,6 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 		for _, item := range items {
 			if item.err = err; err == nil && item.Write.Key != nil {
 				item.Result, item.MapEpoch, results = results[0], response.MapEpoch, results[1:]
-			} else if err != nil && rpc.Classify(err).Code == rpc.CodeUnknown {
-				item.MayHaveApplied = true
 			}
 			item.finished.Set()
 		}

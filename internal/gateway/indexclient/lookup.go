@@ -39,13 +39,18 @@ type Lookup struct {
 
 // LookUp returns the key's encoded head, which is empty if the key is absent.
 func (c *Client) LookUp(task *eventloop.Task, lookup *Lookup, deadline time.Time) (encodedHead []byte, err error) {
-	lookup.finished.Reset()
-	c.StartLookup(lookup, deadline, nil)
-	lookup.finished.Wait(task)
+	c.RunLookup(task, lookup, deadline)
 	return lookup.TakeResult()
 }
 
-// StartLookup is LookUp without a waiting task. It starts resume once TakeResult may be called.
+// RunLookup returns once TakeResult may be called.
+func (c *Client) RunLookup(task *eventloop.Task, lookup *Lookup, deadline time.Time) {
+	lookup.finished.Reset()
+	c.StartLookup(lookup, deadline, nil)
+	lookup.finished.Wait(task)
+}
+
+// StartLookup is RunLookup without a waiting task. It starts resume once TakeResult may be called.
 func (c *Client) StartLookup(lookup *Lookup, deadline time.Time, resume func(*eventloop.Task)) {
 	lookup.groupID, lookup.deadline, lookup.resume = c.Maps.Get().FindIndexGroup(lookup.IndexKey), deadline, resume
 	if c.congested.hasGroup(lookup.groupID) {

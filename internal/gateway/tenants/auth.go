@@ -55,11 +55,3 @@ func CheckAdmin(grant clustermap.Grant) error {
 	}
 	return nil
 }
-
-// CheckWritable refuses a write with a read-only token.
-func CheckWritable(grant clustermap.Grant) error {
-	if grant.IsReadOnly {
-		return apierror.Errorf(http.StatusForbidden, "token_read_only", "token %s is read-only", grant.TokenID)
-	}
-	return nil
-}

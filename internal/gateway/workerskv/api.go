@@ -12,6 +12,8 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 // PathPrefix starts every path of this API.
@@ -24,7 +26,7 @@ type request struct {
 	query    url.Values
 	token    []byte
 	grant    clustermap.Grant
-	attempt  gateway.ClientAttempt
+	attempt  writepath.ClientAttempt
 	callHash uint64
 
 	tenant    clustermap.Account
@@ -98,14 +100,14 @@ func (r *request) serveKeyRoute() error {
 	return r.deleteMany()
 }
 
-func (r *request) getKind() gateway.RequestKind {
+func (r *request) getKind() inflight.RequestKind {
 	switch {
 	case r.route.resource == resourceKeys:
-		return gateway.KindList
+		return inflight.KindList
 	case r.IsGet() || r.route.resource == resourceBulkGet:
-		return gateway.KindRead
+		return inflight.KindRead
 	}
-	return gateway.KindWrite
+	return inflight.KindWrite
 }
 
 // getToken also takes the headers of Cloudflare's older key authentication.

@@ -5,8 +5,8 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
@@ -29,7 +29,7 @@ func (b *bodyReader) Read(destination []byte) (int, error) {
 	count, err := b.source.Read(destination)
 	b.byteCount += count
 	if err != nil && err != io.EOF { // a wrapped EOF is a truncated chunk
-		b.failure = gateway.NewUploadError(b.byteCount, err)
+		b.failure = inflight.NewUploadError(b.byteCount, err)
 		return count, b.failure
 	}
 	return count, err
@@ -39,17 +39,17 @@ func (b *bodyReader) Read(destination []byte) (int, error) {
 func (r *request) decodeBody(maxBytes int, decode func(text []byte) error) error {
 	maxBytes = min(maxBytes, r.operation.GetMaxReservation()/bulkMemoryFactor)
 	source, length := r.GetBody()
-	receiver := &gateway.Receiver{Source: source, MaxSize: length, GetMemorySize: func(size int) int {
+	receiver := &inflight.Receiver{Source: source, MaxSize: length, GetMemorySize: func(size int) int {
 		return bulkMemoryFactor*size + writeOverheadBytes*min(size/minElementBytes, maxBulkWriteCount)
 	}}
 	if length < 0 {
 		receiver.MaxSize = maxBytes
 	}
-	chunks, err := [][]byte(nil), gateway.ErrBodyTooLarge
+	chunks, err := [][]byte(nil), inflight.ErrBodyTooLarge
 	if length <= maxBytes {
 		chunks, err = r.operation.ReceiveBody(receiver)
 	}
-	if errors.Is(err, gateway.ErrBodyTooLarge) {
+	if errors.Is(err, inflight.ErrBodyTooLarge) {
 		return apierror.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
 	} else if err != nil {
 		return err

@@ -10,15 +10,16 @@ import (
 	"github.com/segmentio/asm/ascii"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/readpath"
 )
 
 const (
 	maxBulkGetCount = 100
 	// Every byte of a key may be written as a six-byte escape.
-	maxBulkGetBodyBytes = maxBulkGetCount*(6*gateway.MaxKeySize+16) + 1024
+	maxBulkGetBodyBytes = maxBulkGetCount*(6*limits.MaxKeySize+16) + 1024
 )
 
 type bulkGetRequest struct {
@@ -53,9 +54,9 @@ func (r *request) getMany() error {
 
 // loadItems returns the values with the memory for their encodings reserved. Escapes can need more than is free. A
 // request must not wait while it holds memory, so it then starts again, and waits for all of it at once.
-func (r *request) loadItems(keys [][]byte, encoding *valueEncoding) ([]gateway.BulkItem, []int, error) {
+func (r *request) loadItems(keys [][]byte, encoding *valueEncoding) ([]readpath.BulkItem, []int, error) {
 	for minReservation := 0; ; {
-		items, err := r.operation.GetMany(keys, body.MaxSize, minReservation)
+		items, err := r.operation.Reader.GetMany(keys, body.MaxSize, minReservation)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -92,7 +93,7 @@ func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
 			continue
 		}
 		keys = append(keys, []byte(name))
-		if err := gateway.ValidateKey(keys[len(keys)-1]); err != nil {
+		if err := limits.ValidateKey(keys[len(keys)-1]); err != nil {
 			return nil, err
 		}
 	}
@@ -149,7 +150,7 @@ func (q *bulkGetRequest) getEncoding() *valueEncoding {
 }
 
 // buildResponse takes items with encoded values.
-func (q *bulkGetRequest) buildResponse(keys [][]byte, items []gateway.BulkItem) *segmentedBody {
+func (q *bulkGetRequest) buildResponse(keys [][]byte, items []readpath.BulkItem) *segmentedBody {
 	response := &segmentedBody{tail: []byte(successPrefix + `{"values":{`)}
 	for index, item := range items {
 		if index > 0 {
@@ -162,7 +163,7 @@ func (q *bulkGetRequest) buildResponse(keys [][]byte, items []gateway.BulkItem) 
 	return response
 }
 
-func (q *bulkGetRequest) appendItem(response *segmentedBody, item gateway.BulkItem) {
+func (q *bulkGetRequest) appendItem(response *segmentedBody, item readpath.BulkItem) {
 	if item.Head == nil {
 		response.tail = append(response.tail, "null"...)
 		return

@@ -2,7 +2,6 @@ package workerskv
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,9 +10,10 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/corvane/certkv/internal/encoding/kvjson"
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
-	"github.com/corvane/certkv/internal/gateway/tenants"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 const (
@@ -39,43 +39,48 @@ func refuseMember(name string, value jsontext.Value) error {
 	return fmt.Errorf("member %.100q is unknown; expected key, value, base64, expiration, expiration_ttl or metadata", name)
 }
 
-func decodePut(decoder *jsontext.Decoder) (gateway.BulkWrite, error) {
+func decodePut(decoder *jsontext.Decoder) (writepath.BulkWrite, error) {
 	pair, err := kvjson.DecodePair(decoder, refuseMember)
 	if errors.Is(err, kvjson.ErrMetadataTooLong) {
-		err = apierror.Invalidf("metadata_too_long", "%v; the limit is %d", err, gateway.MaxMetadataSize)
+		err = apierror.Invalidf("metadata_too_long", "%v; the limit is %d", err, limits.MaxMetadataSize)
 	}
-	attributes := gateway.Attributes{Metadata: pair.Metadata, TTLSeconds: pair.TTLSeconds, ExpiresAt: pair.ExpiresAt}
-	return gateway.BulkWrite{Key: pair.Key, Value: pair.Value, Attributes: attributes}, err
+	attributes := writepath.Attributes{Metadata: pair.Metadata, TTLSeconds: pair.TTLSeconds, ExpiresAt: pair.ExpiresAt}
+	return writepath.BulkWrite{Key: pair.Key, Value: pair.Value, Attributes: attributes}, err
 }
 
-func decodeDelete(decoder *jsontext.Decoder) (gateway.BulkWrite, error) {
+func decodeDelete(decoder *jsontext.Decoder) (writepath.BulkWrite, error) {
 	key, err := decoder.ReadValue()
 	if err == nil {
 		key, err = kvjson.DecodeString("key", key)
 	}
-	return gateway.BulkWrite{Key: key, IsDelete: true}, err
+	return writepath.BulkWrite{Key: key, IsDelete: true}, err
 }
 
 func (r *request) putMany() error {
-	if err := cmp.Or(tenants.CheckWritable(r.grant), r.operation.CheckQuota(gateway.WriteOptions{})); err != nil {
+	writer, err := r.operation.OpenWriter(inflight.ActionWrite)
+	if err != nil {
 		return err
 	}
-	return r.writeMany(decodePut)
+	if err := writer.CheckQuota(writepath.Options{}); err != nil {
+		return err
+	}
+	return r.writeMany(writer, decodePut)
 }
 
 func (r *request) deleteMany() error {
-	if err := tenants.CheckWritable(r.grant); err != nil {
+	writer, err := r.operation.OpenWriter(inflight.ActionDelete)
+	if err != nil {
 		return err
 	}
-	return r.writeMany(decodeDelete)
+	return r.writeMany(writer, decodeDelete)
 }
 
 // writeDecoder decodes the next element of an array.
-type writeDecoder func(*jsontext.Decoder) (gateway.BulkWrite, error)
+type writeDecoder func(*jsontext.Decoder) (writepath.BulkWrite, error)
 
 // writeMany answers a partial failure with an error status, because wrangler ignores unsuccessful_keys.
-func (r *request) writeMany(decode writeDecoder) error {
-	var writes []gateway.BulkWrite
+func (r *request) writeMany(writer *writepath.Writer, decode writeDecoder) error {
+	var writes []writepath.BulkWrite
 	err := r.decodeBody(maxBulkBodyBytes, func(text []byte) (err error) {
 		writes, err = decodeWrites(text, decode)
 		return err
@@ -93,7 +98,7 @@ func (r *request) writeMany(decode writeDecoder) error {
 	if err := r.operation.ResizeReservation(countHeldBytes(writes)); err != nil {
 		return err
 	}
-	if err = r.operation.WriteMany(writes); err == nil {
+	if err = writer.WriteMany(writes); err == nil {
 		return writeSuccess(r.Exchange, result, nil)
 	}
 	for _, write := range writes {
@@ -106,7 +111,7 @@ func (r *request) writeMany(decode writeDecoder) error {
 	return err
 }
 
-func countHeldBytes(writes []gateway.BulkWrite) (byteCount int) {
+func countHeldBytes(writes []writepath.BulkWrite) (byteCount int) {
 	for _, write := range writes {
 		byteCount += writeOverheadBytes + cap(write.Key) + cap(write.Value) + len(write.Attributes.Metadata)
 	}
@@ -114,7 +119,7 @@ func countHeldBytes(writes []gateway.BulkWrite) (byteCount int) {
 }
 
 // decodeWrites validates every element, so that an invalid request changes nothing. The result does not refer to text.
-func decodeWrites(text []byte, decode writeDecoder) (writes []gateway.BulkWrite, err error) {
+func decodeWrites(text []byte, decode writeDecoder) (writes []writepath.BulkWrite, err error) {
 	decoder := kvjson.NewDecoder(bytes.NewBuffer(text))
 	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
 		return nil, errors.New("expected a JSON array")
@@ -143,7 +148,7 @@ func decodeWrites(text []byte, decode writeDecoder) (writes []gateway.BulkWrite,
 }
 
 // dropSupersededWrites keeps the last write of each key, because concurrent writes have no order.
-func dropSupersededWrites(writes []gateway.BulkWrite) []gateway.BulkWrite {
+func dropSupersededWrites(writes []writepath.BulkWrite) []writepath.BulkWrite {
 	isSeen := make(map[string]bool, len(writes))
 	first := len(writes)
 	for _, write := range slices.Backward(writes) {

@@ -10,8 +10,9 @@ import (
 	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 )
 
 // readForm returns the value and metadata of a multipart put. Its parts may come in any order.
-func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata []byte, err error) {
+func (r *request) readForm(writer *writepath.Writer, contentType string) (upload *writepath.Upload, metadata []byte, err error) {
 	_, parameters, err := mime.ParseMediaType(contentType)
 	if err != nil || parameters["boundary"] == "" {
 		return nil, nil, apierror.Invalidf("form_invalid", "Content-Type is %.200q; expected a boundary parameter", contentType)
@@ -33,7 +34,7 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 	defer func() { err = cmp.Or(received.failure, err) }()
 	stream := io.Reader(received)
 	if length > maxFormBytes {
-		return nil, nil, gateway.ValidateValueSize(length)
+		return nil, nil, limits.ValidateValueSize(length)
 	}
 	if length > formBufferBytes {
 		stream = bufio.NewReaderSize(stream, formBufferBytes)
@@ -57,7 +58,7 @@ func (r *request) readForm(contentType string) (upload *gateway.Upload, metadata
 			err = apierror.Invalidf("form_invalid", "form field %.100q has Content-Transfer-Encoding %.100q; expected unencoded bytes", name, encoding)
 		case name == "value" && upload == nil:
 			source.N = maxFormBytes
-			upload, err = r.readValuePart(part, length)
+			upload, err = readValuePart(writer, part, length)
 			source.N = maxFormOverheadBytes
 		case strings.HasPrefix(name, metadataField):
 			err = fields.read(name, part)
@@ -89,9 +90,9 @@ func takePartHeader(part *multipart.Part) (name, encoding string) {
 	return name, encoding
 }
 
-func (r *request) readValuePart(part io.Reader, formLength int) (*gateway.Upload, error) {
+func readValuePart(writer *writepath.Writer, part io.Reader, formLength int) (*writepath.Upload, error) {
 	if formLength < 0 {
-		return r.operation.ReadValue(part, formLength)
+		return writer.ReadValue(part, formLength)
 	}
-	return r.operation.ReadBoundedValue(part, formLength)
+	return writer.ReadBoundedValue(part, formLength)
 }

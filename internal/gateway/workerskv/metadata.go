@@ -9,14 +9,14 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/corvane/certkv/internal/encoding/kvjson"
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/limits"
 )
 
 const (
 	metadataField = "metadata"
 	// The limit of metadata applies without whitespace, so a field may be longer.
-	maxMetadataFieldBytes = 8 * gateway.MaxMetadataSize
+	maxMetadataFieldBytes = 8 * limits.MaxMetadataSize
 )
 
 // metadataFields collects the metadata of a form: either one JSON document, or an object that an SDK has
@@ -35,12 +35,12 @@ func (m *metadataFields) read(name string, part io.Reader) error {
 	case err != nil:
 		return apierror.Invalidf("form_invalid", "form field %.100q cannot be read: %v", name, err)
 	case len(content) > maxMetadataFieldBytes:
-		return apierror.Invalidf("metadata_too_long", "form field %.100q is more than %d bytes; the limit of metadata is %d", name, maxMetadataFieldBytes, gateway.MaxMetadataSize)
+		return apierror.Invalidf("metadata_too_long", "form field %.100q is more than %d bytes; the limit of metadata is %d", name, maxMetadataFieldBytes, limits.MaxMetadataSize)
 	case name == metadataField && m.document == nil && m.flattened == nil:
 		m.document = content
 	case m.document != nil || !m.addLeaf(name[len(metadataField):], string(content)):
-		if m.minEncodedBytes > gateway.MaxMetadataSize {
-			return apierror.Invalidf("metadata_too_long", "with form field %.100q, metadata exceeds the limit of %d bytes", name, gateway.MaxMetadataSize)
+		if m.minEncodedBytes > limits.MaxMetadataSize {
+			return apierror.Invalidf("metadata_too_long", "with form field %.100q, metadata exceeds the limit of %d bytes", name, limits.MaxMetadataSize)
 		}
 		return apierror.Invalidf("metadata_invalid", "form field %.100q does not fit into one JSON object with the other fields; send metadata as one JSON string", name)
 	}
@@ -50,7 +50,7 @@ func (m *metadataFields) read(name string, part io.Reader) error {
 // addEncodedBytes reports false once the metadata is too long.
 func (m *metadataFields) addEncodedBytes(count int) bool {
 	m.minEncodedBytes += count
-	return m.minEncodedBytes <= gateway.MaxMetadataSize
+	return m.minEncodedBytes <= limits.MaxMetadataSize
 }
 
 // addLeaf reports false if suffix is no path or is ambiguous, or if the metadata becomes too long.

@@ -11,10 +11,10 @@ import (
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/tenants"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 const (
@@ -183,7 +183,7 @@ func (r *request) callAdmin(method, target string, content []byte, result any) e
 	if err := tenants.CheckAdmin(r.grant); err != nil {
 		return err
 	}
-	if r.attempt >= gateway.AttemptRetry {
+	if r.attempt >= writepath.AttemptRetry {
 		return apierror.NewWriteFailure(true, errors.New("this retry was not applied, because it could undo a later change; check the namespace, and repeat the call"))
 	}
 	forwarded := &wire.AdminRequest{Method: method, Target: target, Body: content, Token: string(r.token)}

@@ -7,8 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 // maxRetryDelay exceeds the SDKs' longest delay of 8 s.
@@ -69,24 +70,24 @@ func (r *request) hashCall() uint64 {
 }
 
 // identifyAttempt reads the header in which Cloudflare's SDKs count their retries, and sets callHash.
-func (r *request) identifyAttempt() gateway.ClientAttempt {
+func (r *request) identifyAttempt() writepath.ClientAttempt {
 	retryCount := string(r.Request.Header.Peek("X-Stainless-Retry-Count"))
-	if retryCount == "" || r.getKind() != gateway.KindWrite {
-		return gateway.AttemptUnmarked
+	if retryCount == "" || r.getKind() != inflight.KindWrite {
+		return writepath.AttemptUnmarked
 	}
 	switch r.callHash = r.hashCall(); {
 	case retryCount == "0":
-		return gateway.AttemptFirst
+		return writepath.AttemptFirst
 	case answeredCalls.takeCall(r.callHash):
-		return gateway.AttemptRetryAfterAnswer
+		return writepath.AttemptRetryAfterAnswer
 	}
-	return gateway.AttemptRetry
+	return writepath.AttemptRetry
 }
 
 // convertRetryRefusal hides a refusal that an earlier attempt of the same call, or its delay, may have caused, because
 // the caller would take it to mean that the call had no effect. With an Idempotency-Key, a retry gets the first result.
 func (r *request) convertRetryRefusal(err error) error {
-	if r.attempt != gateway.AttemptRetry || len(r.Request.Header.Peek("Idempotency-Key")) != 0 {
+	if r.attempt != writepath.AttemptRetry || len(r.Request.Header.Peek("Idempotency-Key")) != 0 {
 		return err
 	}
 	switch apierror.Classify(err).Code {
@@ -98,7 +99,7 @@ func (r *request) convertRetryRefusal(err error) error {
 
 // recordFailure keeps the retry after an ordinary 429 or 503 from counting as one whose first attempt is delayed.
 func (r *request) recordFailure(err error) {
-	if r.callHash == 0 || r.attempt != gateway.AttemptFirst && r.attempt != gateway.AttemptRetryAfterAnswer {
+	if r.callHash == 0 || r.attempt != writepath.AttemptFirst && r.attempt != writepath.AttemptRetryAfterAnswer {
 		return
 	}
 	if status := apierror.Classify(err).Status; status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {

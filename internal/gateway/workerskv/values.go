@@ -7,12 +7,13 @@ import (
 	"strconv"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
-	"github.com/corvane/certkv/internal/gateway/tenants"
-	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/readpath"
+	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 func (r *request) decodeKey() ([]byte, error) {
@@ -23,38 +24,29 @@ func (r *request) decodeKey() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, gateway.ValidateKey(key)
+	return key, limits.ValidateKey(key)
 }
 
 func (r *request) getValue() error {
 	key, err := r.decodeKey()
-	if err != nil {
-		return err
-	}
-	if err = r.operation.PrepareGet(key); err == nil {
-		r.Suspend(pendingGet{r.operation})
+	if err == nil {
+		httpio.StartGet(r.Exchange, httpio.Get{Operation: r.operation, Request: readpath.GetRequest{Key: key}, Respond: respondToGet})
 	}
 	return err
 }
 
-// pendingGet is the httpserver.Continuation of getValue.
-type pendingGet struct{ operation *gateway.Operation }
-
-func (g pendingGet) StartWait(resume func(*eventloop.Task)) { g.operation.StartLookup(resume) }
-
-func (g pendingGet) FinishRequest(ctx *httpserver.Exchange) {
-	head, value, err := g.operation.FinishGet(ctx.Task, gateway.SelectWholeValue)
-	if err != nil {
-		writeFailure(ctx, err, nil)
+func respondToGet(ctx *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
+	if result.Err != nil {
+		writeFailure(ctx, result.Err, nil)
 	} else {
-		if head.ExpiresAtMs != 0 {
-			ctx.AddField("Expiration", strconv.AppendInt(nil, gateway.ConvertExpiry(head.ExpiresAtMs), 10))
+		if expiresAtMs := result.Head.ExpiresAtMs; expiresAtMs != 0 {
+			ctx.AddField("Expiration", strconv.AppendInt(nil, limits.ConvertExpiry(expiresAtMs), 10))
 		}
 		// Clients would parse a value that came with a stored JSON type.
 		ctx.SetContentType("application/octet-stream")
-		ctx.SetValue(value)
+		ctx.SetValue(result.Value)
 	}
-	httpio.RecordOutcome(ctx, g.operation, gateway.KindRead, err)
+	httpio.RecordOutcome(ctx, get.Operation, inflight.KindRead, result.Err)
 }
 
 func (r *request) getMetadata() error {
@@ -62,7 +54,7 @@ func (r *request) getMetadata() error {
 	if err != nil {
 		return err
 	}
-	head, err := r.operation.GetHead(key)
+	head, err := r.operation.Reader.GetHead(key)
 	if err != nil {
 		return err
 	}
@@ -72,32 +64,35 @@ func (r *request) getMetadata() error {
 }
 
 func (r *request) putValue() error {
+	writer, err := r.operation.OpenWriter(inflight.ActionWrite)
+	if err != nil {
+		return err
+	}
 	key, keyErr := r.decodeKey()
 	attributes, expiryErr := r.parseExpiry()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
 	// Whatever can be refused without the value is refused before it takes memory.
-	err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, expiryErr, optionsErr, r.operation.CheckQuota(options))
-	if err != nil {
+	if err := cmp.Or(keyErr, expiryErr, optionsErr, writer.CheckQuota(options)); err != nil {
 		return err
 	}
-	var upload *gateway.Upload
+	var upload *writepath.Upload
 	if contentType := r.Request.Header.ContentType(); bytes.EqualFold(contentType[:min(len(contentType), len(formType))], []byte(formType)) {
-		upload, attributes.Metadata, err = r.readForm(string(contentType))
+		upload, attributes.Metadata, err = r.readForm(writer, string(contentType))
 	} else {
-		upload, err = r.operation.ReadValue(r.GetBody())
+		upload, err = writer.ReadValue(r.GetBody())
 	}
 	if err != nil {
 		return err
 	}
 	options.Attempt = r.attempt
-	if _, err := r.operation.Put(key, upload, attributes, options); err != nil {
+	if _, err := writer.Put(key, upload, attributes, options); err != nil {
 		return err
 	}
 	writeEmptySuccess(r.Exchange)
 	return nil
 }
 
-func (r *request) parseExpiry() (gateway.Attributes, error) {
+func (r *request) parseExpiry() (writepath.Attributes, error) {
 	ttlSeconds, ttlErr := httpio.ParsePositive(r.query, "expiration_ttl", 0)
 	expiresAt, expiresAtErr := httpio.ParsePositive(r.query, "expiration", 0)
 	attributes := newAttributes(ttlSeconds, expiresAt)
@@ -105,28 +100,32 @@ func (r *request) parseExpiry() (gateway.Attributes, error) {
 }
 
 // newAttributes prefers expiration_ttl to expiration, as Workers KV does.
-func newAttributes(ttlSeconds, expiresAt int64) gateway.Attributes {
+func newAttributes(ttlSeconds, expiresAt int64) writepath.Attributes {
 	if ttlSeconds != 0 {
-		return gateway.Attributes{TTLSeconds: ttlSeconds}
+		return writepath.Attributes{TTLSeconds: ttlSeconds}
 	}
-	return gateway.Attributes{ExpiresAt: expiresAt}
+	return writepath.Attributes{ExpiresAt: expiresAt}
 }
 
 func (r *request) deleteValue() error {
+	writer, err := r.operation.OpenWriter(inflight.ActionDelete)
+	if err != nil {
+		return err
+	}
 	key, keyErr := r.decodeKey()
 	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
-	if err := cmp.Or(tenants.CheckWritable(r.grant), keyErr, optionsErr); err != nil {
+	if err := cmp.Or(keyErr, optionsErr); err != nil {
 		return err
 	}
 	options.Attempt = r.attempt
-	if err := r.operation.Delete(key, options); err != nil {
+	if err := writer.Delete(key, options); err != nil {
 		return err
 	}
 	writeEmptySuccess(r.Exchange)
 	return nil
 }
 
-// listKeys relies on Operation.List never returning an empty page with a cursor, at which the SDKs would stop.
+// listKeys relies on Reader.List never returning an empty page with a cursor, at which the SDKs would stop.
 func (r *request) listKeys() error {
 	listQuery, err := httpio.ParseListQuery(r.query)
 	if err != nil {
@@ -134,8 +133,8 @@ func (r *request) listKeys() error {
 	}
 	startSuccess(r.Exchange)
 	page, keyCount := append(slices.Clone(r.Response.Body()), '['), 0
-	cursor, err := r.operation.List(listQuery, func(entry wire.ListEntry) {
-		page = append(httpio.AppendJSONSeparator(r.operation.GrowPage(page, listQuery.Limit)), `{"name":`...)
+	cursor, err := r.operation.Reader.List(listQuery, func(entry wire.ListEntry) {
+		page = append(httpio.AppendJSONSeparator(r.operation.Reader.GrowPage(page, listQuery.Limit)), `{"name":`...)
 		page = appendExpiration(httpio.AppendJSONString(page, entry.GetKey()), entry.GetExpiresAtMs())
 		if metadata := entry.GetMetadata(); len(metadata) > 0 {
 			page = append(append(page, `,"metadata":`...), metadata...)
@@ -153,5 +152,5 @@ func appendExpiration(destination []byte, expiresAtMs int64) []byte {
 	if expiresAtMs == 0 {
 		return destination
 	}
-	return strconv.AppendInt(append(destination, `,"expiration":`...), gateway.ConvertExpiry(expiresAtMs), 10)
+	return strconv.AppendInt(append(destination, `,"expiration":`...), limits.ConvertExpiry(expiresAtMs), 10)
 }

@@ -1,0 +1,91 @@
+package inflight
+
+import (
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/gateway/tenants"
+)
+
+// Authenticate returns what a tenant's or an admin token permits, and refuses a monitoring token.
+func (r *Request) Authenticate(token []byte) (clustermap.Grant, error) {
+	defer r.EndStage(StageAuthenticate)
+	if err := r.CheckDeadline(); err != nil {
+		return clustermap.Grant{}, err
+	}
+	grant, err := r.admitter.Directory.Authenticate(r.Task, token, r.StartedAt, r.Deadline)
+	if grant.IsMonitoring() {
+		return grant, tenants.CheckAdmin(grant)
+	}
+	if grant.IsAdmin() {
+		r.adminTokenID = grant.TokenID
+	}
+	r.grant, r.isAuthenticated = grant, err == nil
+	r.token, r.tokenDeadline = append(r.token[:0], token...), r.Deadline
+	return grant, err
+}
+
+// ConfirmGrant repeats Authenticate if bytes of the request have arrived since. A slow body may outlast its token or tenant.
+func (r *Request) ConfirmGrant() error {
+	if len(r.token) == 0 || r.tokenDeadline.Equal(r.Deadline) {
+		return nil
+	}
+	grant, err := r.admitter.Directory.Authenticate(r.Task, r.token, time.Now(), r.Deadline)
+	if err == nil && grant.IsAdmin() && r.Tenant.ID != 0 {
+		_, err = r.FindTenantByID(r.Tenant.ID)
+	}
+	if err == nil {
+		r.tokenDeadline = r.Deadline
+	}
+	return err
+}
+
+// SharedGrant is the authentication of a batch, made once all of it has arrived.
+type SharedGrant struct {
+	grant        clustermap.Grant
+	adminTokenID string
+}
+
+// ShareGrant follows Authenticate. An admin's grant names the tenant for which it acts.
+func (r *Request) ShareGrant(grant clustermap.Grant) *SharedGrant {
+	return &SharedGrant{grant, r.adminTokenID}
+}
+
+// AcceptGrant is Authenticate for an operation of a batch.
+func (r *Request) AcceptGrant(shared *SharedGrant) (clustermap.Grant, error) {
+	r.grant, r.isAuthenticated, r.adminTokenID = shared.grant, true, shared.adminTokenID
+	return shared.grant, r.CheckDeadline()
+}
+
+// AuthenticateOperator is Authenticate for routes that expose no keys. It accepts a monitoring token.
+func (r *Request) AuthenticateOperator(token []byte) (clustermap.Grant, error) {
+	if err := r.CheckDeadline(); err != nil {
+		return clustermap.Grant{}, err
+	}
+	return r.admitter.Directory.AuthenticateOperator(r.Task, token, r.StartedAt, r.Deadline)
+}
+
+// CanDelegateAuthentication is that of tenants.Directory.
+func (r *Request) CanDelegateAuthentication(token []byte) bool {
+	return r.admitter.Directory.CanDelegateAuthentication(token, r.StartedAt)
+}
+
+// FindTenant returns the active tenant that had name at some time during the call, or 404.
+func (r *Request) FindTenant(name string) (clustermap.Account, error) {
+	defer r.EndStage(StageAuthenticate)
+	if err := r.CheckDeadline(); err != nil { // The root group is not the cause of this timeout.
+		return clustermap.Account{}, err
+	}
+	return r.admitter.Directory.FindByName(r.Task, name, r.Deadline)
+}
+
+// FindTenantByID returns the active tenant with tenantID, or 401.
+func (r *Request) FindTenantByID(tenantID uint64) (clustermap.Account, error) {
+	defer r.EndStage(StageAuthenticate)
+	return r.admitter.Directory.FindByID(r.Task, tenantID, r.Deadline)
+}
+
+// ReadTenants returns the tenant directory, with every change that was acknowledged before the call.
+func (r *Request) ReadTenants() (*clustermap.Tenants, error) {
+	return r.admitter.Directory.GetTenants(), r.admitter.Directory.Refresh(r.Task, r.Deadline)
+}

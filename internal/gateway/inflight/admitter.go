@@ -1,0 +1,72 @@
+package inflight
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/gateway/spool"
+	"github.com/corvane/certkv/internal/gateway/tenants"
+)
+
+// Options configures an Admitter.
+type Options struct {
+	// MemoryBudgetBytes bounds the values that uploads and downloads hold.
+	MemoryBudgetBytes int64
+	// RuntimeDirectory, unless empty, keeps the unreported request counts for the next process.
+	RuntimeDirectory string
+	// OnRetry precedes each wait for another attempt. It must not block.
+	OnRetry func()
+}
+
+// Admitter has what all requests of a gateway share. It is safe for concurrent use.
+type Admitter struct {
+	*node.Base
+	Directory *tenants.Directory
+	Scheduler *admission.Scheduler
+	// LogLimit bounds the log records about single requests.
+	LogLimit *rate.Limiter
+
+	rateLimits     tenants.Table[rateLimit]
+	spools         *spool.Directory
+	metrics        *metrics
+	meter          *metering.Meter
+	adminLog       *adminLog
+	affinityLayout atomic.Pointer[wire.AffinityLayout]
+	onRetry        func()
+}
+
+// StartAdmitter returns an Admitter whose background work runs until base is closed.
+func StartAdmitter(base *node.Base, factory promauto.Factory, options Options) (*Admitter, error) {
+	spools, err := spool.OpenDefaultDirectory()
+	if err != nil {
+		return nil, err
+	}
+	metrics := newMetrics(factory)
+	scheduler, err := admission.NewScheduler(base.Loop, runtime.GOMAXPROCS(0), options.MemoryBudgetBytes, metrics.shareDelays)
+	if err != nil {
+		return nil, err
+	}
+	a := &Admitter{
+		Base: base, Directory: tenants.Start(base), Scheduler: scheduler,
+		LogLimit: rate.NewLimiter(maxLoggedPerSecond, maxLoggedRequestBurst),
+		spools:   spools, metrics: metrics, adminLog: newAdminLog(base.Logger), onRetry: options.OnRetry,
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "temporary_free_bytes", Help: "Space that is left for slow uploads."},
+		func() float64 { return float64(spools.GetFreeBytes()) })
+	a.startMeter(options.RuntimeDirectory)
+	base.Go(a.adminLog.logRepeats)
+	base.Go(func(ctx context.Context) { a.rateLimits.SweepContinually(ctx, a.Directory) })
+	return a, nil
+}
+
+// TakeStats summarizes the recent requests for a heartbeat.
+func (a *Admitter) TakeStats() *wire.GatewayStats { return a.metrics.takeStats() }

@@ -1,0 +1,68 @@
+package inflight
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+const (
+	reportTimeout      = 10 * time.Second
+	finalReportTimeout = 3 * time.Second
+)
+
+func (a *Admitter) startMeter(runtimeDirectory string) {
+	a.meter = metering.NewMeter(a.Incarnation, func(ctx context.Context, report *wire.RequestReport) error {
+		if current := a.Maps.Get(); report.IsInherited && current.Epoch > 0 && !current.HasFeatureLevel(release.FeatureLevel2) {
+			return nil // An older leader would refuse it forever, and so block all later reports.
+		}
+		layout, err := routing.CallLeader(ctx, a.Router, clustermap.RootGroupID, wire.ReportRequests, report, reportTimeout)
+		if len(layout.GetCells()) > 0 {
+			a.affinityLayout.Store(layout)
+		}
+		return err
+	})
+	if runtimeDirectory != "" {
+		name := fmt.Sprintf("request-counts-%s-%d", a.Identity.ClusterID, a.Identity.NodeID)
+		if err := a.meter.KeepInFile(filepath.Join(runtimeDirectory, name)); err != nil {
+			a.Logger.Warn("a crash of this gateway will lose its latest request counts", "error", err)
+		} else if count := a.meter.GetDamagedRecordCount(); count > 0 {
+			a.Logger.Warn("discarded damaged request counts of an earlier process", "directory", runtimeDirectory, "record_count", count)
+		}
+	}
+	a.Go(a.meter.ReportContinually)
+}
+
+// FlushRequestCounts reports the remaining counts of a gateway that serves no more requests.
+func (a *Admitter) FlushRequestCounts(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, finalReportTimeout)
+	defer cancel()
+	if err := a.meter.Flush(ctx); err != nil {
+		a.Logger.Warn("the tenants' usage may lack this gateway's latest requests, because the root group did not accept their report", "error", err)
+	}
+}
+
+// meterRequest counts only a request that got an answer about its keys. A client repeats the others.
+func (r *Request) meterRequest(outcome Outcome) {
+	status := outcome.Status
+	if status >= http.StatusBadRequest && status != http.StatusNotFound && status != http.StatusPreconditionFailed {
+		return
+	}
+	var byKind [kindCount]uint64
+	byKind[outcome.Kind] = 1
+	counts := metering.Counts{
+		ReadCount: byKind[KindRead], WriteCount: byKind[KindWrite], ListCount: byKind[KindList], ReceivedBytes: uint64(outcome.ReceivedBytes),
+	}
+	if status < http.StatusMultipleChoices {
+		counts.SentBytes = uint64(outcome.SentBytes)
+	}
+	r.admitter.meter.Add(metering.Row{TenantID: r.Tenant.ID, Counts: counts})
+}

@@ -1,0 +1,93 @@
+// Package inflight has the state of a request in progress: its token, tenant, deadline and leases. It authenticates,
+// admits, authorizes, times and meters the requests of every API, and knows nothing of heads or bodies.
+package inflight
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/fairshare"
+)
+
+// A task leaves the event loop to hash, copy or encode more bytes.
+const maxOnLoopBytes = 128 << 10
+
+// Input is the connection from which a request is read.
+type Input interface {
+	admission.Client
+	// GetArrivalTime returns a time before the arrival of the bytes read so far. They may have waited in the kernel.
+	GetArrivalTime() time.Time
+	// IsBatched reports whether the request is an operation of a batch.
+	IsBatched() bool
+}
+
+// Request is one request from Begin to Close. It belongs to one task at a time. A front end calls Authenticate or
+// AcceptGrant, and then Admit. Until both have succeeded, it passes the request to no reader or writer.
+type Request struct {
+	Task  *eventloop.Task
+	Input Input // nil for a part of a bulk request
+	// StartedAt is when the gateway noticed the request.
+	StartedAt time.Time
+	// Deadline is limits.AnswerTimeout after the arrival of the request's last byte. Every wait ends by then.
+	Deadline time.Time
+	// Tenant is set by Admit.
+	Tenant clustermap.Account
+	// Reservation is the request's part of the memory budget.
+	Reservation fairshare.Lease
+
+	admitter     *Admitter
+	timing       timing
+	requestLease fairshare.Lease
+
+	grant           clustermap.Grant // valid if isAuthenticated
+	isAuthenticated bool
+	adminTokenID    string    // empty for a tenant's own token
+	token           []byte    // that Authenticate checked
+	tokenDeadline   time.Time // Deadline at the last check of token
+}
+
+// Begin starts the timer of a request that the gateway noticed at startedAt. r is new or closed.
+func (r *Request) Begin(admitter *Admitter, task *eventloop.Task, input Input, startedAt time.Time) {
+	r.admitter, r.Task, r.Input, r.StartedAt = admitter, task, input, startedAt
+	r.timing, r.Tenant = timing{}, clustermap.Account{}
+	r.updateDeadline()
+	admitter.Loop.Pacing.CountRequests(1)
+}
+
+// Close releases the request's memory and its admission.
+func (r *Request) Close() {
+	r.Reservation.Release()
+	r.requestLease.Release()
+	r.Task, r.Input, r.isAuthenticated, r.adminTokenID, r.token = nil, nil, false, "", r.token[:0]
+}
+
+// updateDeadline follows the reading of a request's body, which has its own timeout.
+func (r *Request) updateDeadline() {
+	if r.Input != nil {
+		r.Deadline = r.Input.GetArrivalTime().Add(limits.AnswerTimeout)
+	}
+}
+
+// CheckDeadline refuses a request whose client may have given up. A write may have been repeated and overwritten since.
+// It also calls ConfirmGrant, which may wait.
+func (r *Request) CheckDeadline() error {
+	r.updateDeadline()
+	if excess := time.Since(r.Deadline); excess >= 0 {
+		return apierror.Errorf(http.StatusServiceUnavailable, "request_expired",
+			"the request did not take effect: it waited up to %s in the gateway; the limit is %s",
+			(limits.AnswerTimeout + excess).Round(time.Millisecond), limits.AnswerTimeout)
+	}
+	return r.ConfirmGrant()
+}
+
+// PrepareToProcess precedes a pass over byteCount bytes, which must not hold up other requests.
+func (r *Request) PrepareToProcess(byteCount int) {
+	if byteCount > maxOnLoopBytes {
+		r.Task.Detach()
+	}
+}

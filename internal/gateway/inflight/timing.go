@@ -1,0 +1,81 @@
+package inflight
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// Stage is a part of a request's time. A request may pass through one several times.
+type Stage int
+
+// The stages, in the order of the Server-Timing header.
+const (
+	StageAuthenticate Stage = iota
+	StageQueue              // for the tenant's share, memory or quota
+	StageReceive
+	StageIndex
+	StageStore
+	StageFetch
+	StageRetry
+	stageCount
+)
+
+var stageNames = [stageCount]string{"authenticate", "queue", "receive", "index", "store", "fetch", "retry"}
+
+const (
+	// MinSlowTime excludes the time that the client takes to send its request.
+	MinSlowTime           = 500 * time.Millisecond
+	maxLoggedPerSecond    = 5
+	maxLoggedRequestBurst = 50
+)
+
+// timing divides the time since a request's arrival among its stages.
+type timing struct {
+	assigned time.Duration
+	stages   [stageCount]time.Duration
+}
+
+// EndStage assigns the time since the previous call.
+func (r *Request) EndStage(ended Stage) {
+	elapsed := time.Since(r.StartedAt)
+	r.timing.stages[ended] += elapsed - r.timing.assigned
+	r.timing.assigned = elapsed
+}
+
+// GetAssignedTime returns the time from StartedAt to the last EndStage. It reads no clock.
+func (r *Request) GetAssignedTime() time.Duration { return r.timing.assigned }
+
+// FormatTiming returns the milliseconds of each stage so far, as the value of a Server-Timing header.
+func (r *Request) FormatTiming() string {
+	var text []byte
+	for index, duration := range r.timing.stages {
+		if duration > 0 {
+			text = fmt.Appendf(text, "%s;dur=%.3f, ", stageNames[index], 1000*duration.Seconds())
+		}
+	}
+	return fmt.Sprintf("%stotal;dur=%.3f", text, 1000*time.Since(r.StartedAt).Seconds())
+}
+
+// Outcome describes an answered request. The sizes are those of its body and its response's body.
+type Outcome struct {
+	Kind                             RequestKind
+	Status, ReceivedBytes, SentBytes int
+}
+
+// RecordOutcome counts a tenant request whose response is about to start, and logs it if it was slow or failed.
+func (r *Request) RecordOutcome(outcome Outcome, requestID []byte, failure error) {
+	a, elapsed := r.admitter, time.Since(r.StartedAt)
+	a.metrics.recordRequest(outcome.Kind, outcome.Status, elapsed)
+	if r.isAdmitted() && r.adminTokenID != "" {
+		r.LogAdminUse(outcome.Kind)
+	} else if r.isAdmitted() {
+		r.meterRequest(outcome)
+	}
+	isSlow := elapsed-r.timing.stages[StageReceive] >= MinSlowTime
+	if (isSlow || outcome.Status >= http.StatusInternalServerError) && a.LogLimit.Allow() {
+		r.Task.Detach() // The log may block.
+		a.Logger.Warn("slow or failed request", "request_id", string(requestID), "tenant", r.Tenant.Name,
+			"kind", kindNames[outcome.Kind], "status", outcome.Status, "timing_ms", r.FormatTiming(), "error", failure)
+	}
+}

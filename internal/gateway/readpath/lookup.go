@@ -1,0 +1,94 @@
+package readpath
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
+)
+
+// ErrHashUnknown is the answer of FindHash if no key matches.
+var ErrHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the tenant has no live key with from_hash; upload the value")
+
+// GetHead returns the key's current head, or apierror.ErrNotFound.
+func (r *Reader) GetHead(key []byte) (*wire.Head, error) {
+	if err := r.prepareLookup(key); err != nil {
+		return nil, err
+	}
+	r.runLookup()
+	return r.takeHead(&r.head)
+}
+
+// prepareLookup precedes every read of a key.
+func (r *Reader) prepareLookup(key []byte) error {
+	if err := cmp.Or(r.request.Authorize(inflight.ActionRead, key), limits.ValidateKey(key)); err != nil {
+		return err
+	}
+	r.lookup.IndexKey, r.lookup.NeedsBarrier = wire.AppendIndexKey(r.lookup.IndexKey[:0], r.request.Tenant.ID, key), false
+	r.cachedValue = r.service.cache.GetByKey(r.lookup.IndexKey)
+	r.lookup.CachedHashPrefix = wire.GetHashPrefix(r.cachedValue.Hash)
+	return nil
+}
+
+func (r *Reader) runLookup() {
+	r.service.index.RunLookup(r.request.Task, &r.lookup, r.request.Deadline)
+}
+
+// takeHead follows the first attempt of a lookup, and repeats one that failed. It decodes the head into destination.
+func (r *Reader) takeHead(destination *wire.Head) (head *wire.Head, err error) {
+	request := r.request
+	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
+		if attempts.IsRetry() {
+			r.runLookup()
+		}
+		startOffset := request.GetAssignedTime()
+		request.EndStage(inflight.StageIndex)
+		var encoded []byte
+		encoded, err = r.lookup.TakeResult()
+		if err != nil {
+			continue
+		}
+		if endOffset := request.GetAssignedTime(); !request.IsBulkPart() {
+			r.service.scheduler.RecordLookup(endOffset-startOffset, request.StartedAt.Add(endOffset))
+		}
+		if len(encoded) == 0 {
+			return nil, apierror.ErrNotFound
+		}
+		return decodeHead(destination, encoded)
+	}
+	return nil, apierror.Unavailablef("%v", err)
+}
+
+// FindHash returns the head of any live key of the tenant whose value has hash, or ErrHashUnknown.
+func (r *Reader) FindHash(hash body.Hash) (head *wire.Head, err error) {
+	request := r.request
+	if err := request.Authorize(inflight.ActionRead, nil); err != nil {
+		return nil, err
+	}
+	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
+		var encoded []byte
+		encoded, err = r.service.index.FindHash(request.Task, request.Tenant.ID, hash, request.Deadline)
+		request.EndStage(inflight.StageIndex)
+		if encoded != nil {
+			return decodeHead(&r.head, encoded)
+		} else if err == nil {
+			return nil, ErrHashUnknown
+		}
+	}
+	return nil, apierror.Unavailablef("%v", err)
+}
+
+// decodeHead returns head, which then refers to encoded.
+func decodeHead(head *wire.Head, encoded []byte) (*wire.Head, error) {
+	resetHead(head)
+	if head.UnmarshalVTUnsafe(encoded) != nil || len(head.Hash) != body.HashSize {
+		return nil, apierror.Unavailablef("the index returned a malformed head of %d bytes", len(encoded))
+	}
+	return head, nil
+}
+
+func resetHead(head *wire.Head) { *head = wire.Head{Witnesses: head.Witnesses[:0]} }

@@ -1,0 +1,141 @@
+package writepath
+
+import (
+	"bytes"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/limits"
+)
+
+// A client sends one deadline with all attempts of a write, and the index keeps the result until then. So an attempt
+// that was delayed for any time either gets that result or is refused. See journal/write-deadlines.md.
+//
+// The client does not know its key's group, so it gets a deadline for all of its tenant's keys: DIGEST;GROUP=TIME;...
+// Each TIME is that group's elapsed time at issue, and the write may take effect for getRetention from then. Gateways
+// must therefore agree on getRetention. DIGEST identifies the tenant's routes, so one group at most accepts a key.
+// It is followed by ;issued=EPOCH,UNIX_SECONDS, which earlier releases ignore. A group that has imported the key since the
+// routes of EPOCH refuses the write.
+
+const (
+	// noGroupID as a write's deadline group permits only a stored result.
+	noGroupID = math.MaxUint32
+	// maxIssueLead bounds how long a client can make the index keep a result. A gateway's estimate of an elapsed
+	// time is ahead by at most its sample's age plus what a change of leader loses.
+	maxIssueLead = 30 * time.Second
+	// maxCallDuration is the longest retry timeout of the clients, plus their last attempt without its upload.
+	maxCallDuration = 65 * time.Second
+	// maxGatewaySkew is the difference of the gateways' wall clocks that ends no deadline early.
+	maxGatewaySkew = time.Minute
+	issueLabel     = ";issued="
+)
+
+// The refusals after which a client needs a new deadline.
+var (
+	ErrDeadlineRequired = &apierror.Error{Status: http.StatusConflict, Code: "deadline_required",
+		Message: "X-Write-Deadline does not cover this key, so no attempt with it takes effect; use the one in this response"}
+	ErrDeadlineExpired = &apierror.Error{Status: http.StatusConflict, Code: "deadline_expired",
+		Message: "X-Write-Deadline has passed, or the tenant's ranges have moved; this attempt had no effect, but earlier ones may have had"}
+)
+
+// clientDeadline is the part of a client's deadline that applies to one key.
+type clientDeadline struct {
+	refusal     *apierror.Error // the answer if the deadline does not permit the write; nil without a deadline
+	groupID     uint32
+	issuedAtMs  int64
+	routesEpoch uint64 // at least 1 if groupID is set
+	lifetimeMs  int64
+	isBinding   bool // it is the limit of the current attempt, because the gateway's own is later
+}
+
+// IssueDeadline returns a deadline for the tenant's next writes. It omits groups whose time is unknown, and does not block.
+func (s *Service) IssueDeadline(tenantID uint64) []byte {
+	current, now := s.Maps.Get(), time.Now()
+	routes := s.tenantRoutes.findRoutes(current, tenantID)
+	text := strconv.AppendUint(nil, routes.digest, 16)
+	text = strconv.AppendUint(append(text, issueLabel...), current.RoutesEpoch, 10)
+	text = strconv.AppendInt(append(text, ','), now.Unix(), 10)
+	for _, groupID := range routes.groupIDs {
+		if elapsedMs, ok := s.index.ConvertTime(groupID, now); ok {
+			text = strconv.AppendInt(appendGroupLabel(text, groupID), elapsedMs, 10)
+		}
+	}
+	return text
+}
+
+// isPossiblyRevived reports a deadline that is older than lifetime by the wall clock, and whose range may have left and
+// returned. Its group's elapsed time may have stood still while the result of a repeated call expired in another group.
+// A wrong clock blocks no write, because the next deadline has the current routesEpoch. Groups detect this themselves,
+// without a clock, only for the moves at feature level 2.
+func isPossiblyRevived(text []byte, routesEpoch uint64, lifetime time.Duration) bool {
+	issuedEpoch, issuedAt, ok := parseIssue(text)
+	return ok && issuedEpoch < routesEpoch && time.Since(issuedAt) > lifetime+maxGatewaySkew
+}
+
+// parseIssue reports false for a deadline that an earlier release has issued.
+func parseIssue(text []byte) (routesEpoch uint64, issuedAt time.Time, ok bool) {
+	_, issueText, _ := bytes.Cut(text, []byte(issueLabel))
+	issueText, _, _ = bytes.Cut(issueText, []byte(";"))
+	epochText, secondsText, _ := bytes.Cut(issueText, []byte(","))
+	routesEpoch, err := strconv.ParseUint(string(epochText), 10, 64)
+	if err != nil {
+		return 0, time.Time{}, false
+	}
+	issuedAtSeconds, err := strconv.ParseInt(string(secondsText), 10, 64)
+	return routesEpoch, time.Unix(issuedAtSeconds, 0), err == nil
+}
+
+// getRepeatedCallRetention covers a caller that repeats a client's call within idempotencyWindow of its failure.
+// The second call takes a new deadline, possibly in its last attempt.
+func getRepeatedCallRetention(write *wire.Write) time.Duration {
+	firstCallDuration := maxCallDuration + limits.GetUploadTimeout(int(write.Size)) - limits.GetUploadTimeout(0)
+	return firstCallDuration + idempotencyWindow + maxCallDuration + getRetention(write)
+}
+
+func appendGroupLabel(text []byte, groupID uint32) []byte {
+	return append(strconv.AppendUint(append(text, ';'), uint64(groupID), 10), '=')
+}
+
+// parseClientDeadline takes a result of IssueDeadline, "none", or an empty text.
+func (s *Service) parseClientDeadline(text, indexKey []byte) (clientDeadline, error) {
+	switch string(text) {
+	case "":
+		return clientDeadline{}, nil
+	case "none":
+		return clientDeadline{refusal: ErrDeadlineRequired}, nil
+	}
+	current := s.Maps.Get()
+	groupID := current.FindIndexGroup(indexKey)
+	digestText, _, _ := bytes.Cut(text, []byte(";"))
+	_, timeText, hasGroup := bytes.Cut(text, appendGroupLabel(make([]byte, 0, 16), groupID))
+	timeText, _, _ = bytes.Cut(timeText, []byte(";"))
+	digest, digestErr := strconv.ParseUint(string(digestText), 16, 64)
+	issuedAtMs, timeErr := strconv.ParseUint(string(timeText), 10, 62)
+	switch tenantID, _ := wire.SplitIndexKey(indexKey); {
+	case digestErr != nil || hasGroup && timeErr != nil:
+		return clientDeadline{}, apierror.Invalidf("deadline_invalid", "X-Write-Deadline is %.100q; expected none, or the value from a response", text)
+	case digest != s.tenantRoutes.findRoutes(current, tenantID).digest:
+		return clientDeadline{refusal: ErrDeadlineExpired}, nil
+	case !hasGroup:
+		return clientDeadline{refusal: ErrDeadlineRequired}, nil
+	}
+	routesEpoch, _, _ := parseIssue(text) // Without one, the deadline precedes every recorded import.
+	return clientDeadline{refusal: ErrDeadlineExpired, groupID: groupID, issuedAtMs: int64(issuedAtMs), routesEpoch: max(routesEpoch, 1)}, nil
+}
+
+// limitAttempt restricts write, which has the gateway's own deadline.
+func (d *clientDeadline) limitAttempt(write *wire.Write) {
+	if d.refusal == nil {
+		return
+	}
+	if write.DeadlineGroupId != d.groupID || d.issuedAtMs > write.DeadlineMs+maxIssueLead.Milliseconds() {
+		write.DeadlineGroupId, d.isBinding = noGroupID, true
+		return
+	}
+	write.KeepUntilMs = d.issuedAtMs + d.lifetimeMs
+	write.DeadlineMs, d.isBinding = min(write.DeadlineMs, write.KeepUntilMs), write.KeepUntilMs <= write.DeadlineMs
+}

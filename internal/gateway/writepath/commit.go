@@ -1,0 +1,216 @@
+package writepath
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/indexclient"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
+)
+
+var (
+	errNotCertified   = errors.New("the put has no receipts and no stored result")
+	errMapsDiffer     = errors.New("the index leader's cluster map differs from the gateway's; check that both reach the root leader")
+	errCommitTooLate  = errors.New("the index group did not commit before the deadline; check the load and disks of its voters")
+	errSuperseded     = apierror.NewWriteFailure(true, errors.New("this retry was not applied, because an equal write has committed and the key has changed since"))
+	errTooManyResults = errors.New("the results of the tenant's recent writes fill its share of the index group's memory; lower its write rate")
+	errRangeMoving    = fmt.Errorf("%w; if that lasts, see `certkv status`", indexclient.ErrNotOwned)
+)
+
+// pendingWrite is the state that one write carries from attempt to attempt.
+type pendingWrite struct {
+	indexclient.Commit
+	certification      storageclient.Certification // has no upload for a write without receipts
+	clientDeadline     clientDeadline
+	sourceAbsence      error // a copy's answer to WRITE_STATUS_SOURCE_ABSENT
+	firstTimeRequestAt time.Time
+	// refusal, unless nil, is the answer if the index has no result of an earlier request with the same Idempotency-Key.
+	refusal error
+	// mayHaveApplied is set while an attempt without an answer may have committed or may still commit. The write's
+	// deadline is then fixed, and its outcome is the group's stored result or unknown. Only recordAttempt changes it.
+	mayHaveApplied bool
+}
+
+// refuse makes a put ask only for its stored result. Without receipts, the index cannot apply it.
+func (p *pendingWrite) refuse(refusal error) { p.refusal, p.certification.Upload = refusal, nil }
+
+// recordAttempt decides whether the write may have applied. err is that of the attempt's call to the index.
+func (p *pendingWrite) recordAttempt(err error, isCanceled bool) {
+	switch {
+	case err != nil:
+		isUnanswered := rpc.Classify(err).Code == rpc.CodeUnknown
+		couldOnlyReadResult := p.Write.DeadlineGroupId == noGroupID
+		p.mayHaveApplied = p.mayHaveApplied || isUnanswered && !couldOnlyReadResult
+	case isCanceled, p.Result.Status == wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
+		p.mayHaveApplied = false // The group has no result, and refuses every attempt with the fixed deadline.
+	}
+}
+
+// commitWrite makes attempts until pending has a final result or the time is used up.
+func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err error) {
+	request := w.request
+	if pending.refusal != nil {
+		if pending.Write.Fingerprint == 0 { // Without an Idempotency-Key, no result is stored for it.
+			return nil, pending.refusal
+		}
+		if err := request.CheckDeadline(); err != nil { // Only one call may end after the deadline.
+			return nil, err
+		}
+	}
+	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
+		if attempts.IsRetry() && request.CheckDeadline() != nil {
+			break
+		}
+		startOffset := request.GetAssignedTime()
+		err = w.attemptWrite(pending)
+		switch {
+		case err == nil:
+			if !request.IsBulkPart() && pending.Write.Size <= maxSmallPutSize {
+				w.service.Loop.Pacing.RecordWriteLatency(request.GetAssignedTime() - startOffset)
+			}
+			return pending.Result, pending.convertStatus()
+		case errors.Is(err, storageclient.ErrFull) && !pending.mayHaveApplied:
+			return nil, apierror.Errorf(http.StatusServiceUnavailable, "storage_full", "the request did not take effect: %v", err)
+		case errors.Is(err, storageclient.ErrTooFewCopies) && !pending.mayHaveApplied:
+			return nil, err
+		case errors.Is(err, errGroupSilent):
+			return nil, apierror.NewWriteFailure(pending.mayHaveApplied, err)
+		}
+	}
+	return nil, apierror.NewWriteFailure(pending.mayHaveApplied, err)
+}
+
+// attemptWrite routes, certifies and commits pending once. It returns nil if pending.Result is final, and otherwise the
+// reason for another attempt.
+func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
+	s, request, write := w.service, w.request, &pending.Write
+	defer request.EndStage(inflight.StageIndex)
+	for !s.routeWrite(pending, request.Deadline) {
+		if err := w.fetchGroupTime(pending); err != nil {
+			return err
+		}
+		request.EndStage(inflight.StageIndex)
+	}
+	if pending.clientDeadline.refusal == ErrDeadlineRequired { // The next one covers the key, now that its group's time is known.
+		pending.Result = &wire.WriteResult{Status: wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED}
+		return nil
+	}
+
+	if pending.certification.Upload != nil && write.Receipts == nil && write.DeadlineGroupId != noGroupID {
+		write.Receipts, err = s.storage.Certify(request.Task, &pending.certification, request.Deadline)
+		request.EndStage(inflight.StageStore)
+		if err != nil {
+			return err
+		}
+		write.Epoch = pending.certification.Epoch
+	}
+
+	if err := request.CheckDeadline(); err != nil { // This process may have been paused while the group's elapsed time stood still.
+		return err
+	}
+	err = s.index.Commit(request.Task, &pending.Commit, request.Deadline)
+	isCanceled := err == nil && pending.Result.Status == wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED &&
+		w.cancelUnansweredAttempts(pending)
+	pending.recordAttempt(err, isCanceled)
+	switch {
+	case err != nil:
+		return err
+	case isCanceled:
+		return errRangeMoving
+	}
+	return s.evaluateResult(pending)
+}
+
+// cancelUnansweredAttempts frees a write whose key has left the group of its fixed deadline, so that it can take a new
+// one.
+func (w *Writer) cancelUnansweredAttempts(pending *pendingWrite) (isCanceled bool) {
+	groupID := pending.Write.DeadlineGroupId
+	if groupID == pending.GroupID || groupID == noGroupID || !w.service.Maps.Get().HasFeatureLevel(release.FeatureLevel2) || w.request.CheckDeadline() != nil {
+		return false
+	}
+	cancellation := &indexclient.Commit{
+		GroupID: groupID, Write: wire.Write{Key: pending.Write.Key, RequestId: pending.Write.RequestId, CanceledDeadlineMs: pending.Write.DeadlineMs},
+	}
+	err := w.service.index.Commit(w.request.Task, cancellation, w.request.Deadline)
+	return err == nil && cancellation.Result.Status == wire.WriteStatus_WRITE_STATUS_CANCELED
+}
+
+// routeWrite selects the group of the next attempt. It reports false if that group's time is needed and unknown.
+func (s *Service) routeWrite(pending *pendingWrite, deadline time.Time) (ok bool) {
+	current := s.Maps.Get()
+	pending.GroupID = current.FindIndexGroup(pending.Write.Key)
+	if pending.mayHaveApplied {
+		return true
+	}
+	pending.Write.DeadlineGroupId = pending.GroupID
+	pending.Write.DeadlineMs, ok = s.index.ConvertTime(pending.GroupID, deadline)
+	if current.HasFeatureLevel(release.FeatureLevel2) {
+		pending.Write.DeadlineRoutesEpoch = cmp.Or(pending.clientDeadline.routesEpoch, current.RoutesEpoch)
+	}
+	pending.clientDeadline.limitAttempt(&pending.Write)
+	return ok
+}
+
+// evaluateResult returns nil for a final result, and otherwise the reason for another attempt.
+func (s *Service) evaluateResult(pending *pendingWrite) error {
+	switch pending.Result.Status {
+	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
+		if pending.certification.Upload == nil {
+			return nil
+		}
+		pending.Write.Receipts, pending.certification.Epoch = nil, min(pending.MapEpoch, s.Maps.Get().Epoch)
+		return errMapsDiffer
+	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
+		if pending.clientDeadline.isBinding {
+			return nil
+		}
+		return errCommitTooLate
+	case wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
+		if pending.clientDeadline.refusal != nil {
+			return nil
+		}
+		return errMapsDiffer
+	case wire.WriteStatus_WRITE_STATUS_NOT_OWNED:
+		return errRangeMoving
+	case wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS:
+		return errTooManyResults
+	default:
+		return nil
+	}
+}
+
+func (p *pendingWrite) convertStatus() error {
+	switch status := p.Result.Status; status {
+	case wire.WriteStatus_WRITE_STATUS_COMMITTED:
+		return nil
+	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
+		return cmp.Or(p.refusal, errNotCertified)
+	case wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED:
+		return apierror.Errorf(http.StatusPreconditionFailed, "precondition_failed", "the key's current version does not satisfy If-Match or If-None-Match")
+	case wire.WriteStatus_WRITE_STATUS_FINGERPRINT_MISMATCH:
+		return apierror.Errorf(http.StatusUnprocessableEntity, "idempotency_key_reused", "Idempotency-Key was used for a different request on this key")
+	case wire.WriteStatus_WRITE_STATUS_TENANT_DELETED:
+		return apierror.Errorf(http.StatusUnauthorized, "tenant_deleted", "the tenant was deleted")
+	case wire.WriteStatus_WRITE_STATUS_SUPERSEDED:
+		return errSuperseded
+	case wire.WriteStatus_WRITE_STATUS_SOURCE_ABSENT:
+		return errors.Join(p.sourceAbsence, apierror.ErrResultStored)
+	case wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST:
+		return newPastExpiryError(p.Write.ExpiresAtMs / 1000)
+	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
+		if p.mayHaveApplied {
+			return apierror.NewWriteFailure(true, p.clientDeadline.refusal)
+		}
+		return p.clientDeadline.refusal
+	default:
+		return apierror.Errorf(http.StatusGatewayTimeout, "outcome_unknown", "the index returned the unknown status %d", status)
+	}
+}

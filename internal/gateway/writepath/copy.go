@@ -1,0 +1,124 @@
+package writepath
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/readpath"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
+	"github.com/corvane/certkv/internal/gateway/writeid"
+)
+
+// CopySource names a value of the tenant: by Key, or by Hash if Key is nil.
+type CopySource struct {
+	Key  []byte
+	Hash body.Hash
+}
+
+// Copy puts a value that the tenant stores, usually without moving its bytes. It gets new receipts, because the nodes
+// that signed the source's may collect the body before the commit. A source key supplies the content type and metadata
+// that attributes lack.
+func (w *Writer) Copy(key []byte, source CopySource, attributes Attributes, options Options) (*wire.WriteResult, error) {
+	if err := w.request.Authorize(inflight.ActionRead, source.Key); err != nil {
+		return nil, err
+	}
+	// The fingerprint and the retention depend on the request alone, since the source may change between attempts.
+	pending := &pendingWrite{sourceAbsence: readpath.ErrHashUnknown}
+	if source.Key != nil {
+		pending.sourceAbsence = apierror.ErrNotFound
+	}
+	attributes.fillWrite(&pending.Write, writeid.HashCopySource(source.Hash, source.Key), 0)
+	if err := w.prepareWrite(pending, inflight.ActionWrite, key, &attributes, options); err != nil {
+		return nil, err
+	}
+	pending.Write.IsCopy = pending.Write.Fingerprint != 0 && w.service.Maps.Get().HasFeatureLevel(release.FeatureLevel2)
+
+	head, refusal := w.findSource(source)
+	if refusal == nil {
+		refusal = w.prepareCopy(pending, key, source, head)
+	} else if pending.Write.IsCopy && errors.Is(refusal, pending.sourceAbsence) {
+		pending.Write.Hash = nil // The index stores the 404, so that no other attempt takes effect after it.
+	}
+	if refusal != nil {
+		pending.refuse(refusal)
+	}
+
+	result, err := w.commitWrite(pending)
+	if errors.Is(err, storageclient.ErrTooFewCopies) { // A new member may not have pulled the body yet.
+		if fetched, fetchErr := w.fetchSource(head); fetchErr == nil {
+			defer fetched.Release()
+			pending.certification = storageclient.Certification{TenantID: w.request.Tenant.ID, Upload: fetched}
+			result, err = w.commitWrite(pending)
+		}
+	}
+	if errors.Is(err, storageclient.ErrTooFewCopies) {
+		pending.refuse(apierror.Errorf(http.StatusServiceUnavailable, "body_unavailable", "the request did not take effect: %v", err))
+		result, err = w.commitWrite(pending)
+	}
+	if err == nil && pending.refusal == nil {
+		cacheHash := bodycache.ScopeHash(w.request.Tenant.ID, body.Hash(head.Hash))
+		w.service.cache.RecordCurrentBody(pending.Write.Key, cacheHash, int(head.Size))
+	}
+	return result, err
+}
+
+func (w *Writer) findSource(source CopySource) (*wire.Head, error) {
+	if source.Key != nil {
+		return w.reader.GetHead(source.Key)
+	}
+	return w.reader.FindHash(source.Hash)
+}
+
+// prepareCopy makes pending a put of the value of head, and charges it.
+func (w *Writer) prepareCopy(pending *pendingWrite, key []byte, source CopySource, head *wire.Head) error {
+	upload, write := &Upload{Hash: body.Hash(head.Hash), Size: int(head.Size)}, &pending.Write
+	pending.certification = storageclient.Certification{Upload: upload, IsRenewalOnly: true}
+	write.Hash, write.Size = upload.Hash[:], head.Size
+	if bytes.Equal(source.Key, key) { // It would otherwise undo a write that commits after findSource.
+		write.Condition = restrictToVersion(write.Condition, head.Version)
+	}
+	isMetadataOmitted := removeNullMetadata(write)
+	if source.Key != nil {
+		if write.ContentType == "" {
+			write.ContentType = strings.Clone(head.ContentType)
+		}
+		if len(write.Metadata) == 0 && !isMetadataOmitted {
+			write.Metadata = bytes.Clone(head.Metadata)
+		}
+	}
+	// Storage nodes read and hash their copies.
+	if err := w.request.WaitForBandwidth(upload.Size, admission.GetUploadCost); err != nil {
+		return err
+	}
+	return w.chargeQuota(countChargedBytes(key, upload.Size, Attributes{ContentType: write.ContentType, Metadata: write.Metadata}))
+}
+
+// restrictToVersion returns a condition that requires both condition, which may be nil, and version.
+func restrictToVersion(condition *wire.Condition, version uint64) *wire.Condition {
+	restricted := cmp.Or(condition.CloneVT(), &wire.Condition{})
+	if len(restricted.MatchVersions) > 0 && !slices.Contains(restricted.MatchVersions, version) {
+		restricted.ExcludeVersions = []uint64{version}
+	}
+	restricted.MatchVersions = []uint64{version}
+	return restricted
+}
+
+func (w *Writer) fetchSource(head *wire.Head) (*Upload, error) {
+	data, err := w.reader.CloneBody(head)
+	if err := cmp.Or(err, w.request.CheckDeadline()); err != nil {
+		return nil, err
+	}
+	memory := w.request.Reservation.Split(int64(len(data)))
+	return &Upload{Parts: [][]byte{data}, Size: len(data), Hash: body.Hash(head.Hash), OnUnused: memory.Release}, nil
+}

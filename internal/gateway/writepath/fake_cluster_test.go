@@ -1,0 +1,67 @@
+package writepath
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/gateway/bodycache"
+	"github.com/corvane/certkv/internal/gateway/fakecluster"
+	"github.com/corvane/certkv/internal/gateway/indexclient"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/inflight/inflighttest"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/readpath"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
+)
+
+type fakeCluster struct {
+	*fakecluster.Cluster
+	admitter *inflight.Admitter
+	service  *Service
+}
+
+// startFakeCluster calls configure before the gateway can send a request.
+func startFakeCluster(t *testing.T, configure func(*fakeCluster)) *fakeCluster {
+	t.Helper()
+	c := &fakeCluster{}
+	fakecluster.Start(t, func(cluster *fakecluster.Cluster) {
+		c.Cluster = cluster
+		configure(c)
+	})
+	cache, err := bodycache.New(1 << 30)
+	require.NoError(t, err)
+	factory := promauto.With(nil)
+	index, storage := indexclient.Start(c.Base, factory), storageclient.Start(c.Base, factory)
+	c.admitter = inflighttest.StartAdmitter(t, c.Base, index.RequestWallClockReport)
+	c.service = StartService(c.admitter, index, storage, cache, readpath.NewService(c.admitter, index, storage, cache, factory))
+	return c
+}
+
+func (c *fakeCluster) beginOperation(t *testing.T) *Writer {
+	t.Helper()
+	request, reader := inflighttest.BeginRequest(t, c.admitter), &readpath.Reader{}
+	reader.Begin(c.service.reads, request)
+	t.Cleanup(reader.Close)
+	return new(c.service.NewWriter(request, reader))
+}
+
+func setTimeout(operation *Writer, timeout time.Duration) *Writer {
+	deadline := time.Now().Add(timeout)
+	operation.request.Input, operation.request.Deadline = fakecluster.FixedArrival(deadline.Add(-limits.AnswerTimeout)), deadline
+	return operation
+}
+
+// putValue gives up after timeout.
+func (c *fakeCluster) putValue(t *testing.T, value string, timeout time.Duration) error {
+	t.Helper()
+	operation := c.beginOperation(t)
+	upload, err := operation.ReadValue(strings.NewReader(value), len(value))
+	require.NoError(t, err)
+	setTimeout(operation, timeout)
+	_, err = operation.Put([]byte("key"), upload, Attributes{}, Options{})
+	return err
+}

@@ -1,0 +1,64 @@
+package writepath
+
+import (
+	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
+)
+
+// A larger value is cached only once it is read, so that bulk uploads do not churn the cache.
+const maxWriteThroughBytes = bodycache.MaxWholeSize
+
+// Put stores upload, and returns once its head is committed.
+func (w *Writer) Put(key []byte, upload *Upload, attributes Attributes, options Options) (*wire.WriteResult, error) {
+	// The slowest storage node may use the value after the response, so it takes its memory along.
+	if w.request.Reservation.GetSize() > 0 {
+		upload.OnUnused = new(w.request.Reservation.Split(int64(upload.Size))).Release
+	}
+	defer upload.Release()
+
+	pending := &pendingWrite{}
+	attributes.fillWrite(&pending.Write, upload.Hash[:], upload.Size)
+	if err := w.prepareWrite(pending, inflight.ActionWrite, key, &attributes, options); err != nil {
+		return nil, err
+	}
+	if removeNullMetadata(&pending.Write) {
+		attributes.Metadata = nil
+	}
+
+	var smallValue []byte
+	if refusal := w.chargeQuota(countChargedBytes(key, upload.Size, attributes)); refusal != nil {
+		pending.refuse(refusal) // An earlier request may have taken effect before the quota was reached.
+	} else {
+		smallValue = w.offerSmallValue(pending.Write.Key, upload)
+		isDuplicate := w.isDuplicate(pending.Write.Key, upload)
+		pending.certification = storageclient.Certification{TenantID: w.request.Tenant.ID, Upload: upload, IsDuplicate: isDuplicate}
+	}
+
+	result, err := w.commitWrite(pending)
+	if err == nil && pending.refusal == nil {
+		w.cacheValue(pending.Write.Key, upload, smallValue)
+	}
+	return result, err
+}
+
+// offerSmallValue sends a value that is cached by key to its index leader, and returns it. It returns nil for others.
+func (w *Writer) offerSmallValue(indexKey []byte, upload *Upload) []byte {
+	if !bodycache.IsCachedByKey(upload.Size) {
+		return nil
+	}
+	value := upload.JoinParts()
+	w.service.index.OfferValue(indexKey, upload.Hash[:], value)
+	return value
+}
+
+func (w *Writer) cacheValue(indexKey []byte, upload *Upload, smallValue []byte) {
+	cache, cacheHash := w.service.cache, bodycache.ScopeHash(w.request.Tenant.ID, upload.Hash)
+	cache.RecordCurrentBody(indexKey, cacheHash, upload.Size)
+	if smallValue != nil {
+		cache.AddByKey(indexKey, upload.Hash, smallValue)
+	} else if upload.Size <= maxWriteThroughBytes {
+		cache.Add(cacheHash, upload.JoinParts())
+	}
+}

@@ -1,0 +1,72 @@
+// Package writepath serves puts, deletes, copies and expiry updates. put.go has a put from start to end, and commit.go
+// the attempts that every kind of write makes:
+//
+//	authorize → identify → charge the quota → (route → certify (storageclient) → commit (indexclient)) until final
+package writepath
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/gateway/bodycache"
+	"github.com/corvane/certkv/internal/gateway/indexclient"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/readpath"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
+	"github.com/corvane/certkv/internal/gateway/tenants"
+)
+
+// Service has what all writers of a gateway share. It is safe for concurrent use.
+type Service struct {
+	*node.Base
+	scheduler    *admission.Scheduler
+	index        *indexclient.Client
+	storage      *storageclient.Client
+	cache        *bodycache.Cache
+	reads        *readpath.Service
+	tenants      tenants.Table[tenantState]
+	tenantRoutes tenantRouteCache
+	gatewayCount atomic.Uint64 // in the map
+}
+
+// tenantState exists for the tenants that have a quota or put large values.
+type tenantState struct {
+	quota        quotaMeter
+	searchCredit searchCredit
+}
+
+// StartService returns a Service whose background work runs until the admitter's node is closed.
+func StartService(admitter *inflight.Admitter, index *indexclient.Client, storage *storageclient.Client,
+	cache *bodycache.Cache, reads *readpath.Service,
+) *Service {
+	s := &Service{Base: admitter.Base, scheduler: admitter.Scheduler, index: index, storage: storage, cache: cache, reads: reads}
+	s.Go(func(ctx context.Context) { s.Maps.Follow(ctx, s.countGateways) })
+	s.Go(func(ctx context.Context) { s.tenants.SweepContinually(ctx, admitter.Directory) })
+	return s
+}
+
+// Writer writes for one admitted request. The state of a write is in its pendingWrite.
+type Writer struct {
+	service *Service
+	request *inflight.Request
+	reader  *readpath.Reader // of the same request; it finds a copy's source and the keys of a prefix
+}
+
+// NewWriter takes the request's reader.
+func (s *Service) NewWriter(request *inflight.Request, reader *readpath.Reader) Writer {
+	return Writer{service: s, request: request, reader: reader}
+}
+
+// prepareWrite is the first step of every write. pending has only what the client has sent.
+func (w *Writer) prepareWrite(pending *pendingWrite, action inflight.Action, key []byte, attributes *Attributes, options Options) error {
+	if err := w.request.Authorize(action, key); err != nil {
+		return err
+	}
+	if err := cmp.Or(w.request.CheckDeadline(), attributes.Validate()); err != nil {
+		return err
+	}
+	return w.identifyWrite(pending, key, options)
+}
