@@ -131,3 +131,31 @@ func TestProxiesRefuseAPutOfUnknownLength(t *testing.T) {
 		require.Equal(t, "kept", string(n.callNative(t, 200, "GET", "/key", "").body))
 	})
 }
+
+func TestProxiesApplyNoWriteWithAnUnannouncedTrailer(t *testing.T) {
+	runWithEachProxy(t, findFreeAddress(t), description.Gateways[0], func(t *testing.T, proxy httpsEndpoint) {
+		n := createNamespace(t)
+		n.callNative(t, 200, "PUT", "/key", "kept")
+		for method, chunks := range map[string]string{"PUT": "1\r\nv\r\n", "DELETE": ""} {
+			for _, trailer := range []string{"Content-Digest: sha-256=:AAAA:", `If-Match: "999999"`} {
+				connection, err := tls.Dial("tcp", proxy.address, proxy.client.Transport.(*http.Transport).TLSClientConfig)
+				require.NoError(t, err)
+				rest := "Transfer-Encoding: chunked\r\n\r\n" + chunks + "0\r\n" + trailer + "\r\n\r\n"
+				assert.Contains(t, []int{400, 411}, sendRawRequest(t, connection, n.Token, method+" /v1/keys/key HTTP/1.1", rest), "%s %s", method, trailer)
+			}
+		}
+		require.Equal(t, "kept", string(n.callNative(t, 200, "GET", "/key", "").body))
+	})
+}
+
+// Unlike HTTP/1.1, HTTP/2 permits a trailer after a body with a length, which a proxy cannot forward.
+func TestProxiesDoNotOfferHTTP2(t *testing.T) {
+	runWithEachProxy(t, findFreeAddress(t), description.Gateways[0], func(t *testing.T, proxy httpsEndpoint) {
+		config := proxy.client.Transport.(*http.Transport).TLSClientConfig.Clone()
+		config.NextProtos = []string{"h2", "http/1.1"}
+		connection, err := tls.Dial("tcp", proxy.address, config)
+		require.NoError(t, err)
+		defer connection.Close()
+		require.Equal(t, "http/1.1", connection.ConnectionState().NegotiatedProtocol)
+	})
+}

@@ -156,13 +156,14 @@ func TestProxiesStreamBothDirections(t *testing.T) {
 			_, _ = writer.Write(make([]byte, prefixSize))
 			select {
 			case <-prefixReceived:
+				_, _ = writer.Write([]byte{0})
 				_ = writer.Close()
 			case <-time.After(waitTimeout):
 				writer.CloseWithError(os.ErrDeadlineExceeded)
 			}
 		}()
 		request := newRequest(t, "", "PUT", "/v1/keys/k", "")
-		request.Body, request.GetBody, request.ContentLength = reader, nil, -1
+		request.Body, request.GetBody, request.ContentLength = reader, nil, prefixSize+1
 		received, err := proxy.startRequest(request)
 		require.NoError(t, err)
 		defer received.Body.Close()

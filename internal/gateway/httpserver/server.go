@@ -161,9 +161,9 @@ func (s *Server) sendResponse(exchange *Exchange, headerErr error) (isReusable b
 	exchange.finish()
 	exchange.input.releaseBuffer()
 	if isConsumed {
-		exchange.input.connection.DiscardInput()
+		exchange.input.connection.Linger(s.isDraining.Load)
 	} else if !errors.Is(cmp.Or(headerErr, exchange.body.err), os.ErrDeadlineExceeded) {
-		exchange.input.connection.Drain()
+		exchange.input.connection.Drain(s.isDraining.Load)
 	}
 	return false
 }

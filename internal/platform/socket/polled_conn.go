@@ -13,13 +13,6 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
-// The bounds of Drain. Many clients read the response only after they have sent their whole request.
-const (
-	drainIdleTimeout = 5 * time.Second
-	drainTimeout     = 30 * time.Second
-	maxDrainedBytes  = 128 << 20 // above the largest request
-)
-
 // maxReadsPerJob ends a job of the event loop whose peer keeps the socket filled.
 const maxReadsPerJob = 16
 
@@ -216,25 +209,6 @@ func (c *PolledConn) Release(idleDeadline time.Time) {
 	}
 	c.state.Store(stateIdle)
 	_ = c.watchEvents(events) // fails only after the loop has closed
-}
-
-// Drain ends the output and discards input while the peer keeps sending. Closing with unread input resets the
-// connection, and the peer could lose the last response.
-func (c *PolledConn) Drain() { c.drain(drainIdleTimeout) }
-
-func (c *PolledConn) drain(idleTimeout time.Duration) {
-	c.notifyClose()
-	deadline, discarded := time.Now().Add(drainTimeout), make([]byte, minCountedBytes)
-	if unix.Shutdown(c.descriptor, unix.SHUT_WR) != nil {
-		return
-	}
-	for total := 0; total < maxDrainedBytes && time.Now().Before(deadline); {
-		count, err := c.readSocket(discarded, time.Now().Add(idleTimeout))
-		if err != nil {
-			return
-		}
-		total += count
-	}
 }
 
 func (c *PolledConn) notifyClose() {
