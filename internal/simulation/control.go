@@ -142,6 +142,7 @@ func (c *controlProcess) keepMapSaved() {
 		if current := c.maps.Get(); !maps.EqualFunc(current.Groups, c.node.disk.savedMap.Groups, hasSameReplicas) {
 			c.node.disk.savedMap = current
 		}
+		requireNoError(c.host.RaiseFormatVersion(c.maps.Get().Settings.GetFeatureLevel()))
 		c.notifyChange()
 		c.waitForSignal(&c.mapChanged, noTimeout)
 	}

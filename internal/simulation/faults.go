@@ -70,7 +70,7 @@ func (w *world) initializeFaults() {
 		(*world).restartNode, (*world).stopNode, (*world).stopDomain, (*world).restartCluster, (*world).replaceDisks, (*world).replaceDisks,
 		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership, (*world).corruptCopy, (*world).deposeLeader,
 		(*world).requestScrubs, (*world).corruptManifest, (*world).removeReferences, (*world).startDuplicate,
-		(*world).failReads, (*world).removeDataFiles, (*world).stopTenantGateway,
+		(*world).failReads, (*world).removeDataFiles, (*world).stopTenantGateway, (*world).corruptLogEntries,
 	} {
 		for range w.random.IntN(3) {
 			w.faults.enabled = append(w.faults.enabled, inject)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus/consensustest"
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
@@ -42,6 +43,22 @@ func (w *world) corruptManifest() {
 			}
 		}
 	}
+	w.startNode(n)
+}
+
+// corruptLogEntries restarts a control node with a flipped bit in each log entry for one key, under valid checksums of
+// the frames.
+func (w *world) corruptLogEntries() {
+	n, key := pickElement(w, w.listNodes(wire.Role_ROLE_CONTROL)), w.pickKey()
+	if n.process == nil || !w.permitsDiskFault(n.domain) {
+		return
+	}
+	w.faults.faultyDisks = append(w.faults.faultyDisks, n)
+	w.faults.corruptedNodeIDs = append(w.faults.corruptedNodeIDs, n.id)
+	w.crashNode(n, true)
+	flipCount, err := consensustest.FlipLoggedBit(w.buildHostOptions(n), key)
+	requireNoError(err)
+	w.recordEvent("fault: wrong log entries", "name", n.name, "flip_count", flipCount)
 	w.startNode(n)
 }
 

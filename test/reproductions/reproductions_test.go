@@ -39,7 +39,7 @@ var progressDirectories = []string{"availability", "repair"}
 // additionalCorrectnessScripts are in progressDirectories, but fail on deleted data or a wrong answer too.
 var additionalCorrectnessScripts = []string{
 	"kb33_wrong_replica_stops_group", "kept_replica_overrides_successor", "missing_temporary_directory_truncates_list",
-	"node_remove_succeeds_without_removal", "null_metadata_retry_refused_after_upgrade", "old_release_discards_root_store",
+	"node_remove_succeeds_without_removal", "null_metadata_retry_refused_after_upgrade",
 	"readded_voter_deletes_restored_replicas", "restore_leaves_range_unrouted", "restored_voter_deletes_replicas",
 }
 

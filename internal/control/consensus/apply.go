@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -85,7 +86,6 @@ func (r *Replica) runApplyTask() {
 		items = items[count:]
 	}
 	abandonItems(items)
-	r.updateTermMode()
 	if !isStopped && r.machineStore.isDamagedBy(err) {
 		err = r.restartEmpty(err)
 	}
@@ -160,6 +160,9 @@ type notification struct {
 func (r *Replica) applyEntries(batch *pebble.Batch, entries []protocol.Committed) (notifications []notification, proposalCount int, err error) {
 	var last protocol.Position
 	for _, entry := range entries {
+		if err := entry.Verify(); err != nil {
+			return nil, 0, errors.Join(errStoreDamaged, err)
+		}
 		var result any
 		switch {
 		case entry.Membership != nil:
@@ -173,6 +176,10 @@ func (r *Replica) applyEntries(batch *pebble.Batch, entries []protocol.Committed
 		case !isScrubEntry(entry.Data):
 			result, err = r.options.Machine.Apply(batch, Entry{Index: entry.Index, Data: entry.Data})
 			proposalCount++
+		}
+		// A state machine takes a wrong command for the leader's, so the entry must not have changed while it was read.
+		if err := entry.Verify(); err != nil {
+			return nil, 0, errors.Join(errStoreDamaged, err)
 		}
 		if err != nil {
 			return nil, 0, fmt.Errorf("apply index=%d: %w", entry.Index, err)

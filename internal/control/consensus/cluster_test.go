@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/consensustest"
-	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
 const (
@@ -45,8 +45,9 @@ type cluster struct {
 	configure     func(*consensus.Options)
 	proposalCount atomic.Uint64
 	entryBytes    int
-	// termMode applies to the replicas that start afterwards, unless it is nil.
-	termMode *protocol.TermMode
+	// hasFixedTerms applies to the replicas that start afterwards.
+	hasFixedTerms bool
+	featureLevel  uint32 // of the nodes that start afterwards
 }
 
 type testNode struct {
@@ -72,6 +73,7 @@ func listNodeIDs(count int) (nodeIDs []uint32) {
 // newCluster starts groups 1 to groupCount, each with a voter on nodes 1 to voterCount.
 func newCluster(t testing.TB, e environment, voterCount, groupCount int, configure func(*consensus.Options)) *cluster {
 	c := &cluster{t: t, environment: e, nodes: map[uint32]*testNode{}, histories: map[uint32]*history{}, configure: configure}
+	c.featureLevel = release.MaxFeatureLevel
 	groups := map[uint32]consensus.Genesis{}
 	for _, groupID := range listNodeIDs(groupCount) {
 		c.histories[groupID] = newHistory()
@@ -130,6 +132,7 @@ func (c *cluster) open(nodeID uint32) {
 	}
 	host, err := consensus.Open(c.makeOptions(nodeID))
 	require.NoError(c.t, err)
+	require.NoError(c.t, host.RaiseFormatVersion(c.featureLevel))
 	c.nodes[nodeID].host, c.nodes[nodeID].machines = host, map[uint32]*chainMachine{}
 	c.environment.Attach(nodeID, host)
 }
@@ -143,7 +146,7 @@ func (c *cluster) start(nodeID uint32) {
 
 func (c *cluster) startReplica(groupID uint32, replicaID uint64, genesis *consensus.Genesis) error {
 	node, history := c.nodes[consensus.GetReplicaNodeID(replicaID)], c.histories[groupID]
-	host, machine := node.host, &chainMachine{history: history, isBelowFeatureLevel2: c.termMode != nil}
+	host, machine := node.host, &chainMachine{history: history}
 	replica, err := host.StartReplica(consensus.ReplicaOptions{
 		GroupID: groupID, ReplicaID: replicaID, Machine: machine, Peers: listNodeIDs(9), Genesis: genesis,
 		Derived: machine,
@@ -157,8 +160,8 @@ func (c *cluster) startReplica(groupID uint32, replicaID uint64, genesis *consen
 	})
 	if err == nil {
 		node.machines[groupID] = machine
-		if c.termMode != nil && *c.termMode == protocol.TermModeConsecutive {
-			replica.SetTermMode(*c.termMode)
+		if c.hasFixedTerms {
+			replica.FixTermOffset()
 		}
 	}
 	return err

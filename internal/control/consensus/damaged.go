@@ -125,17 +125,28 @@ func (r *Replica) recordDamage(storeID uint64, log protocol.Log, cause error) {
 	r.scrub.isReplacing = true
 }
 
+// stopOnLogDamage has the apply task restart a replica with a damaged log entry. The caller holds Host.mutex.
+func (r *Replica) stopOnLogDamage() {
+	if r.node.GetLogDamage() == nil {
+		return
+	}
+	r.node.Stop()
+	if !r.machineStore.isDamaged.Swap(true) {
+		r.applyTask.Schedule(0)
+	}
+}
+
 // restartEmpty treats a store that was found damaged at run time like an empty disk.
 func (r *Replica) restartEmpty(cause error) error {
 	node := r.lock()
 	node.Stop()
-	log := node.CopyLog()
+	log, logDamage := node.CopyLog(), node.GetLogDamage()
 	r.host.unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), damagedFlushTimeout)
 	defer cancel()
 	// The memtables may hold entries that log no longer has.
 	flushErr := r.machineStore.flushMemtables(ctx.Done())
-	r.recordDamage(r.machineStore.id, log, errors.Join(errStoreDamaged, cause, flushErr))
+	r.recordDamage(r.machineStore.id, log, errors.Join(errStoreDamaged, cause, logDamage, flushErr))
 	store, err := r.host.createStore(r.GroupID())
 	if err != nil {
 		return errors.Join(errStoreDamaged, err)

@@ -135,8 +135,14 @@ func (h *Host) RaiseFormatVersion(featureLevel uint32) error {
 	err := raised.writeMarker()
 	if err == nil {
 		h.directory.identity = raised.identity
+		h.formatVersion.Store(int64(version))
 	}
 	return err
+}
+
+// hasFeatureLevel3 reports that the node has seen a map of that level, in this or an earlier run. It takes no lock.
+func (h *Host) hasFeatureLevel3() bool {
+	return int(h.formatVersion.Load()) >= release.GetFormatVersion(release.FeatureLevel3)
 }
 
 // writeMarker replaces the marker by a rename, because an older release would accept and overwrite a torn one.

@@ -1,6 +1,22 @@
 package consensus
 
-import "github.com/corvane/certkv/internal/control/consensus/protocol"
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
+)
+
+type constantSource struct{}
+
+func (constantSource) Uint64() uint64 { return math.MaxUint64 }
+
+// FixTermOffset makes the replica select the same term in a block as every other replica after this call.
+func (r *Replica) FixTermOffset() {
+	r.host.mutex.Lock()
+	defer r.host.mutex.Unlock()
+	r.termRandom = *rand.New(constantSource{})
+}
 
 // WithNode runs action on the protocol state, under the host's lock.
 func (r *Replica) WithNode(action func(*protocol.Node)) {

@@ -24,13 +24,14 @@ const handoverTimeoutTicks = 5
 // only handoffs are to the log task and to a replica's apply task. Effects are collected while mutex is
 // held and released by unlock, which publishes statuses before it sends frames.
 type Host struct {
-	options    Options
-	directory  *directory
-	blockCache *blockCache // guarded by lifecycleMutex
-	metrics    *metrics
-	clocks     *clockSamples
-	writer     logWriter
-	running    atomic.Pointer[[]*Replica] // ordered by group; replaced under mutex
+	options       Options
+	directory     *directory
+	blockCache    *blockCache // guarded by lifecycleMutex
+	metrics       *metrics
+	clocks        *clockSamples
+	writer        logWriter
+	formatVersion atomic.Int64               // of the directory's marker
+	running       atomic.Pointer[[]*Replica] // ordered by group; replaced under mutex
 
 	tickTask, logTask, checkpointTask Task
 
@@ -97,6 +98,7 @@ func (h *Host) recoverDirectory() error {
 	if err != nil {
 		return err
 	}
+	h.formatVersion.Store(int64(h.directory.identity.FormatVersion))
 	if err := h.openLog(); err != nil {
 		return err
 	}

@@ -51,10 +51,14 @@ func InstallSalvagedGroup(options Options, group SalvagedGroup, fill func(*pebbl
 			return err
 		}
 	}
+	lossEntry := &pb.Entry{Term: &base.Term, Index: new(base.Index + 1), Data: group.LossEntry}
+	if h.hasFeatureLevel3() {
+		protocol.AddChecksum(lossEntry)
+	}
 	h.mutex.Lock()
 	h.dormant[group.GroupID] = &logRecord{recordCheckpoint, group.GroupID, group.Voters[voterIndex], store.id, protocol.Log{
 		HardState: protocol.HardState{Term: base.Term, Commit: base.Index + 1}, Base: base,
-		Entries: []*pb.Entry{{Term: &base.Term, Index: new(base.Index + 1), Data: group.LossEntry}},
+		Entries: []*pb.Entry{lossEntry},
 	}}
 	h.enqueueRecord(h.dormant[group.GroupID], nil)
 	h.unlock()

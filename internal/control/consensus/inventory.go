@@ -24,7 +24,8 @@ const offlineMemTableBytes = 64 << 20
 // Inventory is everything that the directory of a stopped node holds of one group, in use or set aside.
 type Inventory struct {
 	StorePaths []string
-	// LogFragments are the intact parts of the logs. Base.Term is 0 where the preceding entry is unknown.
+	// LogFragments are the intact parts of the logs, verified and without checksums. Base.Term is 0 where the
+	// preceding entry is unknown.
 	LogFragments []protocol.Log
 	// ReplicaID is the last one in the log, or 0.
 	ReplicaID    uint64
@@ -94,18 +95,42 @@ func (i *Inventory) readLog(d *directory, path string, groupID uint32) error {
 			terms = map[uint64]uint64{log.Base.Index: log.Base.Term}
 		} else if len(log.Entries) > 0 {
 			index := log.Entries[0].GetIndex() - 1
-			log.Base = protocol.Position{Term: terms[index], Index: index}
+			if protocol.VerifyEntries(log.Entries[0]) == nil {
+				log.Base = protocol.Position{Term: terms[index], Index: index}
+			}
 		}
 		for _, entry := range log.Entries {
 			terms[entry.GetIndex()] = entry.GetTerm()
 		}
-		i.LogFragments = append(i.LogFragments, log)
+		if !i.addIntactEntries(log) {
+			clear(terms)
+		}
 		return nil
 	}
 	return wal.ReadIntactFrames(d.fs, path, func(frame []byte) error { return decodeRecords(frame, addRecord) }, func() {
 		i.IsLogDamaged = true
 		clear(terms)
 	})
+}
+
+// addIntactEntries adds one fragment for each run of intact entries in log.
+func (i *Inventory) addIntactEntries(log protocol.Log) (isIntact bool) {
+	fragments := []protocol.Log{{HardState: log.HardState, Base: log.Base}}
+	isIntact, followsDamage := true, false
+	for _, entry := range log.Entries {
+		if protocol.VerifyEntries(entry) != nil {
+			i.IsLogDamaged, isIntact, followsDamage = true, false, true
+			continue
+		}
+		if followsDamage {
+			fragments = append(fragments, protocol.Log{Base: protocol.Position{Index: entry.GetIndex() - 1}})
+			followsDamage = false
+		}
+		last := &fragments[len(fragments)-1]
+		last.Entries = append(last.Entries, protocol.RemoveChecksum(entry))
+	}
+	i.LogFragments = append(i.LogFragments, fragments...)
+	return isIntact
 }
 
 // addCurrentStores omits a snapshot in transit, which is readable but incomplete. No log record names it.
@@ -140,7 +165,7 @@ func (i *Inventory) readSavedLog(d *directory, storePath string) error {
 		return nil
 	}
 	decoder := protocol.NewDecoder(data[crc32.Size:])
-	i.LogFragments = append(i.LogFragments, decoder.ReadLog())
+	i.addIntactEntries(decoder.ReadLog())
 	return decoder.Err()
 }
 

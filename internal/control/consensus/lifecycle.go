@@ -190,6 +190,9 @@ func (h *Host) recoverStore(stored *logRecord) (*Store, protocol.Recovered, erro
 	if h.directory.isMarkedDamaged(stored.groupID, stored.storeID) || h.directory.hasFailedRead(stored.groupID, stored.storeID) {
 		return nil, recovered, errStoreDamaged
 	}
+	if err := protocol.VerifyEntries(stored.log.Entries...); err != nil {
+		return nil, recovered, errors.Join(errStoreDamaged, err)
+	}
 	store, err := h.openStore(stored.groupID, stored.storeID, false)
 	if err != nil {
 		return nil, recovered, err

@@ -120,7 +120,12 @@ func (r *Replica) readSegment(segment *protocol.Segment) ([]*pb.Entry, error) {
 	if checksum := xxhash.Sum64(data); checksum != saved.checksum {
 		return nil, fmt.Errorf("file=%s has checksum=%#x, expected %#x", saved.path, checksum, saved.checksum)
 	}
-	return protocol.NewDecoder(data).ReadLog().Entries, nil
+	decoder := protocol.NewDecoder(data)
+	entries := decoder.ReadLog().Entries
+	if err := errors.Join(decoder.Err(), protocol.VerifyEntries(entries...)); err != nil {
+		return nil, fmt.Errorf("file=%s: %w", saved.path, err)
+	}
+	return entries, nil
 }
 
 func (r *Replica) deleteSegment(segment *protocol.Segment) {

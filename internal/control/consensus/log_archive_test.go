@@ -131,3 +131,19 @@ func TestRestartedReplicaKnowsTheSizeOfItsStore(t *testing.T) {
 	c.simulator.RunFor(time.Second)
 	require.InDelta(t, 2<<20, c.getReplica(c.leader).GetStoreBytes(), 256<<10)
 }
+
+func TestEntryThatWasArchivedWithDamageCausesASnapshot(t *testing.T) {
+	t.Parallel()
+	c := newArchiveCluster(t)
+	require.Equal(t, 2, c.addVoterUnderWrites(func(step int) {
+		if step == 300 {
+			c.waitUntil("only the new voter lacks the last entry", func() bool {
+				count := c.getState(c.leader).count
+				return c.getReplica(c.leader).Status().AppliedIndex == c.getLastEntry(c.leader).GetIndex() &&
+					c.getState(1).count == count && c.getState(2).count == count && c.getState(3).count == count
+			})
+			flipDataBit(c.getLastEntry(c.leader))
+		}
+	}))
+	require.Empty(t, c.listReplacedNodes())
+}

@@ -25,10 +25,10 @@ func (s chainState) add(data []byte) chainState {
 // chainMachine stores every entry under its ordinal. Restore recomputes the state from all of them,
 // so an entry that a crash or a snapshot skipped or repeated changes the hash.
 type chainMachine struct {
-	history              *history
-	pending              chainState
-	onClose              func()
-	isBelowFeatureLevel2 bool
+	history *history
+	pending chainState
+	onApply func(data []byte)
+	onClose func()
 
 	mutex sync.Mutex
 	store *consensus.Store
@@ -63,6 +63,9 @@ func (m *chainMachine) Restore(store *consensus.Store) error {
 func (m *chainMachine) Apply(batch *pebble.Batch, entry consensus.Entry) (any, error) {
 	m.pending = m.pending.add(entry.Data)
 	m.history.recordApply(m.pending, entry.Data)
+	if m.onApply != nil {
+		m.onApply(entry.Data)
+	}
 	return m.pending, batch.Set(makeChainKey(m.pending.count), entry.Data, nil)
 }
 

@@ -5,22 +5,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/corvane/certkv/internal/control/consensus"
-	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
-func (m *chainMachine) HasFeatureLevel(uint32) bool { return !m.isBelowFeatureLevel2 }
-
-func (s *schedule) setTermMode(mode protocol.TermMode) {
-	if mode == protocol.TermModeDirect {
-		return
-	}
-	s.termMode = &mode
+// fixTerms makes all candidates of a block select the same term.
+func (s *schedule) fixTerms() {
+	s.hasFixedTerms = true
 	for _, nodeID := range s.listRunning() {
-		s.nodes[nodeID].machines[testGroup].isBelowFeatureLevel2 = true
-		s.getReplica(nodeID).SetTermMode(mode)
+		s.getReplica(nodeID).FixTermOffset()
 	}
 }
 
@@ -55,17 +48,7 @@ func (s *schedule) commitOnDisks(disks []*vfs.MemFS, entryCount int) {
 
 func TestTwoStartsOnOneBackupConflict(t *testing.T) {
 	t.Parallel()
-	requireConflictOfTwoStarts(newSchedule(t, 3, lagNone))
-}
-
-func TestTwoStartsOnABackupBelowFeatureLevel2Conflict(t *testing.T) {
-	t.Parallel()
 	s := newSchedule(t, 3, lagNone)
-	s.setTermMode(protocol.TermModePreVote)
-	requireConflictOfTwoStarts(s)
-}
-
-func requireConflictOfTwoStarts(s *schedule) {
 	firstBackup, secondBackup := s.copyDisks(), s.copyDisks()
 	s.commitOnDisks(firstBackup, 3)
 	shortHistory := s.copyDisk(1)
@@ -87,24 +70,4 @@ func TestSingleVoterUsesNewTermsOnABackup(t *testing.T) {
 		terms[s.getTerm(1)] = true
 	}
 	require.Greater(t, len(terms), 1)
-}
-
-// The rejoin of 77eb4b2 fences only the term after the highest one in a quorum.
-func TestCandidateBelowFeatureLevel2IsOneTermAheadOfAQuorum(t *testing.T) {
-	t.Parallel()
-	s := newSchedule(t, 3, lagNone)
-	s.setTermMode(protocol.TermModePreVote)
-	s.restartOnDisks(s.copyDisks())
-	s.deliverAll(matchAny)
-	s.campaign(1)
-	var requestedTerm uint64
-	s.deliverAll(func(e *protocol.Envelope) bool {
-		if e.Raft.GetType() == pb.MsgVote && e.Raft.GetTerm() > requestedTerm {
-			requestedTerm = e.Raft.GetTerm()
-			require.GreaterOrEqual(t, max(s.getTerm(2), s.getTerm(3))+1, requestedTerm)
-		}
-		return true
-	})
-	require.Equal(t, uint32(1), s.findLeader(testGroup))
-	require.Greater(t, requestedTerm%protocol.TermBlockSize, uint64(1))
 }

@@ -251,9 +251,11 @@ func TestRejoinSchedules(t *testing.T) {
 				t.Run(fmt.Sprintf("%s/split=%d/lag=%d", test.name, split, lag), func(t *testing.T) {
 					t.Parallel()
 					// Random terms would hide a second vote in one term.
-					for _, mode := range []protocol.TermMode{protocol.TermModeConsecutive, protocol.TermModePreVote, protocol.TermModeDirect} {
+					for _, hasFixedTerms := range []bool{true, false} {
 						s := newSchedule(t, test.voterCount, lag)
-						s.setTermMode(mode)
+						if hasFixedTerms {
+							s.fixTerms()
+						}
 						test.run(s, s.copyDisk(3), split)
 						s.requireProgress()
 					}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ type Replica struct {
 	store               *Store // the store that the newest log record names; holds one reference
 	nodeGeneration      int    // counts the replacements of node
 	preferredSuccessors []uint32
+	termRandom          rand.Rand
 	isDirty             bool
 	isStopped           bool
 	applyQueue          applyQueue
@@ -41,8 +43,6 @@ type Replica struct {
 	// replaces it, under Host.mutex.
 	machineStore *Store
 	staleStores  []*Store // predecessors of machineStore that a failed Restore may still use
-
-	termMode atomic.Uint32 // a protocol.TermMode
 }
 
 // GroupID returns the id of the group.

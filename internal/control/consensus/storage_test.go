@@ -34,9 +34,9 @@ func TestOpenRefusesAForeignOrNewerDirectory(t *testing.T) {
 	require.ErrorContains(t, open(func(o *consensus.Options) { o.NodeID = 2 }), "node_id=1")
 
 	markerPath := testDirectory + "/consensus.json"
-	writeFile(t, c.nodes[1].disk, markerPath, fmt.Appendf(nil, `{"format_version":4,"cluster_id":%q,"node_id":1,"checksum":%d}`,
-		testClusterID, crc32.ChecksumIEEE([]byte("4/"+testClusterID+"/1"))))
-	require.ErrorContains(t, open(func(*consensus.Options) {}), "format_version=4")
+	writeFile(t, c.nodes[1].disk, markerPath, fmt.Appendf(nil, `{"format_version":5,"cluster_id":%q,"node_id":1,"checksum":%d}`,
+		testClusterID, crc32.ChecksumIEEE([]byte("5/"+testClusterID+"/1"))))
+	require.ErrorContains(t, open(func(*consensus.Options) {}), "format_version=5")
 	require.NoError(t, c.nodes[1].disk.Remove(markerPath))
 	require.ErrorContains(t, open(func(o *consensus.Options) { o.ClusterID = "other" }), "does not belong to cluster_id=other")
 	c.start(1)

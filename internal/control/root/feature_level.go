@@ -23,6 +23,3 @@ func (t *transaction) raiseFeatureLevel() {
 		t.Map.Settings.FeatureLevel = level
 	}
 }
-
-// HasFeatureLevel implements consensus.FeatureReporter.
-func (m *Machine) HasFeatureLevel(level uint32) bool { return m.GetState().HasFeatureLevel(level) }

@@ -2,53 +2,50 @@
 """One of an index group's 3 replicas has a wrong head, and another voter is down. Fails unless, after a scrub,
 the other keys are readable, and the wrong head is not served.
 
-The script changes one byte of an entry in a stopped follower's log and recomputes the frame's checksum, as a bit flip in memory
-before the write would. CERTKV_OMIT_TRIGGER=1 leaves the log intact. With --all-voters the third voter stays up, and with
+The script changes one byte of a head in a stopped follower's table and recomputes the checksums, as a bit flip in memory
+before the flush would. CERTKV_OMIT_TRIGGER=1 leaves the table intact. With --all-voters the third voter stays up, and with
 --empty-voter it restarts on an empty directory after the scrub. With --wrong-leader the damaged replica leads.
 """
-import glob
 import os
 import struct
 import sys
 import time
+import zlib
 
 from cluster import FIRST_INDEX_GROUP, Cluster, are_all_correct, assert_behavior, make_values, require_setup, run_scenario, wait_until
+from crc32c import compute_crc32c
 
 IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
-MARKER = b"application/x-marker-0"
-CORRUPT_MARKER = b"application/x-marker-1"
-# The layout of internal/control/consensus/wal/format.go.
-LOG_MAGIC, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FRAME_ALIGNMENT, CHECKSUM_OFFSET = b"CKVW", 56, 16, 8, 12
+# No part of it repeats, so compression leaves it literal.
+MARKER = b"qzjx/wvkp-0"
+CORRUPT_MARKER = b"qzjx/wvkp-1"
+PAGE_BYTES = 4096
 OBSERVATION_SECONDS = 15
 
 
-def compute_crc32c(data):
-    checksum = 0xFFFFFFFF
-    for byte in data:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ (0x82F63B78 if checksum & 1 else 0)
-    return checksum ^ 0xFFFFFFFF
+def corrupt_table(path):
+    """Changes MARKER in a Pebble table and recomputes its checksums. Returns whether the table had MARKER."""
+    with open(path, "rb") as file:
+        data = bytearray(file.read())
+    if MARKER not in data:
+        return False
+    start, end, checksum = 0, 0, 0
+    while start <= data.rfind(MARKER):  # A block ends where the masked CRC-32C of its bytes follows.
+        checksum, end = compute_crc32c(data[end:end + 1], checksum), end + 1
+        require_setup(end < len(data), f"table={path} has no block that starts at offset={start}")
+        if data[end:end + 4] == mask_checksum(checksum):
+            block = data[start:end].replace(MARKER, CORRUPT_MARKER)
+            data[start:end + 4] = block + mask_checksum(compute_crc32c(block))
+            start, end, checksum = end + 4, end + 4, 0
+    pages = b"".join(struct.pack(">I", zlib.crc32(data[offset:offset + PAGE_BYTES])) for offset in range(0, len(data), PAGE_BYTES))
+    with open(path, "wb") as table_file, open(path.removesuffix(".sst") + ".crc", "wb") as checksums_file:
+        table_file.write(data)
+        checksums_file.write(struct.pack(">I", zlib.crc32(pages)) + pages)
+    return True
 
 
-def find_marked_frames(directory):
-    """Yields the path, offset and bytes of each log frame that contains MARKER."""
-    for path in glob.glob(f"{directory}/replicas/log/*"):
-        with open(path, "rb") as file:
-            data = file.read()
-        offset = FILE_HEADER_BYTES
-        while data.startswith(LOG_MAGIC) and offset < data.rfind(MARKER):
-            frame_size = FRAME_HEADER_BYTES + struct.unpack_from("<I", data, offset + 8)[0]
-            if MARKER in (frame := data[offset:offset + frame_size]):
-                yield path, offset, frame
-            offset += frame_size + -frame_size % FRAME_ALIGNMENT
-
-
-def corrupt_log(directory):
-    for path, offset, frame in list(find_marked_frames(directory)):
-        header, payload = frame[:CHECKSUM_OFFSET], frame[FRAME_HEADER_BYTES:].replace(MARKER, CORRUPT_MARKER)
-        with open(path, "r+b") as file:
-            os.pwrite(file.fileno(), header + struct.pack("<I", compute_crc32c(header + payload)) + payload, offset)
+def mask_checksum(checksum):
+    return struct.pack("<I", ((checksum >> 15 | checksum << 17) + 0xA282EAD8) & 0xFFFFFFFF)
 
 
 def get_leader(cluster):
@@ -62,12 +59,12 @@ def check_scenario(checks_writes=False):
         values = make_values("key", 20)
         cluster.client.load_values(values)
         wrong_name = min(set(cluster.control_names) - {get_leader(cluster)})
-        directory = cluster.get_data_directory(wrong_name)
         cluster.client.load_value("marked", "value", {"Content-Type": MARKER.decode()})
-        require_setup(wait_until(lambda: any(find_marked_frames(directory)), 60), f"the log of node={wrong_name} lacks the marked put")
-        cluster.kill_nodes(wrong_name)  # Its store is not flushed, so the next start applies the entry again.
+        time.sleep(3)  # The follower applies the put.
+        cluster.stop_nodes(wrong_name)  # It flushes its store.
         if not IS_TRIGGER_OMITTED:
-            corrupt_log(directory)
+            corrupted_paths = list(filter(corrupt_table, cluster.find_index_files(wrong_name, "*.sst")))
+            require_setup(corrupted_paths, f"the tables of node={wrong_name} lack the marked head")
         cluster.start_nodes(wrong_name)
         time.sleep(3)  # Until then the status may describe the previous process.
         cluster.require_healthy()
@@ -79,6 +76,8 @@ def check_scenario(checks_writes=False):
         cluster.client.wait_for_reads(values, OBSERVATION_SECONDS)  # A scrub that the leader starts by itself may already have ended.
         cluster.run_reconciliation()
         time.sleep(5)  # The replicas scan their stores and exchange digests.
+        if not IS_TRIGGER_OMITTED and "--all-voters" not in sys.argv:
+            require_setup(wait_until(lambda: "differs from that on node" in str(cluster.get_status().get("health")), 30), "the scrub found no wrong replica")
         if "--empty-voter" in sys.argv:
             cluster.remove_data_directory(third_name)
             cluster.start_nodes(third_name)

@@ -83,7 +83,7 @@ func (n *Node) contradictsCommittedLog(m *pb.Message) bool {
 			// Two histories can use one term, so equal positions do not prove equal entries.
 			isComparable := n.log.Base.Index < index && n.IsCommitted(index)
 			if n.log.contradictsCommit(Position{entry.GetTerm(), index}) ||
-				isComparable && !bytes.Equal(entry.GetData(), n.log.Entries[index-n.log.Base.Index-1].GetData()) {
+				isComparable && !bytes.Equal(getPayload(entry), getPayload(n.log.Entries[index-n.log.Base.Index-1])) {
 				return true
 			}
 		}

@@ -152,10 +152,10 @@ func (d *Decoder) readEntries() (entries []*pb.Entry) {
 	firstIndex := d.ReadUint()
 	for i := 0; i < count && d.err == nil; i++ {
 		f := &entryFields{index: firstIndex + uint64(i), term: d.ReadUint(), entryType: pb.EntryType(d.ReadUint())}
-		if f.entryType != pb.EntryNormal && f.entryType != pb.EntryConfChangeV2 {
+		f.entry.Term, f.entry.Index, f.entry.Type, f.entry.Data = &f.term, &f.index, &f.entryType, bytes.Clone(d.ReadBytes())
+		if d.err == nil && hasUnknownType(&f.entry) {
 			d.data, d.err = nil, release.NewUnknownError("log entry %d has type %d", f.index, f.entryType)
 		}
-		f.entry.Term, f.entry.Index, f.entry.Type, f.entry.Data = &f.term, &f.index, &f.entryType, bytes.Clone(d.ReadBytes())
 		entries = append(entries, &f.entry)
 	}
 	return entries

@@ -25,7 +25,7 @@ func (n *Node) SummarizeLog() LogSummary {
 			summary.Commit = Position{term, c.Index}
 		}
 	}
-	summary.HasEmptySuffix = !slices.ContainsFunc(n.log.Entries[summary.Commit.Index-n.log.Base.Index:], func(entry *pb.Entry) bool { return len(entry.GetData()) > 0 })
+	summary.HasEmptySuffix = !slices.ContainsFunc(n.log.Entries[summary.Commit.Index-n.log.Base.Index:], func(entry *pb.Entry) bool { return len(getPayload(entry)) > 0 })
 	return summary
 }
 
@@ -38,7 +38,7 @@ func (n *Node) GetRetainedTerm(index uint64) (term uint64, isCompacted bool) {
 // GetEntryChecksum returns a checksum of the last entry with data up to index, or 0 unless the log in memory has it.
 func (n *Node) GetEntryChecksum(index uint64) uint32 {
 	for ; n.log.Base.Index < index && index <= n.log.Last().Index; index-- {
-		if data := n.log.Entries[index-n.log.Base.Index-1].GetData(); len(data) > 0 {
+		if data := getPayload(n.log.Entries[index-n.log.Base.Index-1]); len(data) > 0 {
 			return crc32.ChecksumIEEE(data)
 		}
 	}

@@ -31,7 +31,8 @@ type Config struct {
 	Random              *rand.Rand // must differ between starts: it supplies the nonces
 	Logger              *slog.Logger
 	Output              Output
-	GetTermMode         func() TermMode // must not block
+	TermRandom          *rand.Rand  // must differ between starts: it selects the terms
+	UsesChecksums       func() bool // whether a leader adds checksums to its entries; must not block
 }
 
 // Recovered is what a replica found on disk. Log contains Applied. The zero value is an empty replica.
@@ -51,6 +52,7 @@ type Node struct {
 	raw       *raft.RawNode
 	tickCount uint64
 	isStopped bool
+	logDamage error
 
 	role   raft.StateType
 	leader uint64
@@ -210,7 +212,17 @@ func (n *Node) Receive(e *Envelope) {
 }
 
 func (n *Node) receiveRaftMessage(m *pb.Message) {
+	if m.GetType() == pb.MsgApp {
+		// The sender has verified its own copy, and repeats an append that is not acknowledged.
+		if err := VerifyEntries(m.GetEntries()...); err != nil {
+			n.config.Logger.Error("dropping a damaged append", "leader_id", fmt.Sprintf("%#x", m.GetFrom()), "error", err)
+			return
+		}
+	}
 	if n.contradictsCommittedLog(m) {
+		if !n.verifyOwnEntries(n.log.Entries) { // Damage is no evidence of a second history.
+			return
+		}
 		n.Halt(Conflict{Witness: n.config.ID, Leader: m.GetFrom(), Index: n.log.HardState.Commit})
 	}
 	if n.conflict != nil || n.isDeferredCandidacy(m) || !n.admitRaftMessage(m) {
@@ -229,6 +241,10 @@ func (n *Node) receiveRaftMessage(m *pb.Message) {
 		// This answers a message of an earlier term, only to announce the follower's term. A re-elected leader
 		// would take it for the acknowledgement of an empty log, and send a snapshot instead of entries.
 		if m.GetTerm() == n.getTerm() && m.GetIndex() == 0 && !m.GetReject() {
+			return
+		}
+	case pb.MsgVote:
+		if !n.verifyLastEntry() {
 			return
 		}
 	case pb.MsgTimeoutNow:
@@ -277,7 +293,10 @@ func (n *Node) CompleteSnapshot(replicaID uint64, isDelivered bool) {
 }
 
 func (n *Node) send(e Envelope) {
-	if !n.override.isLost(e.To) {
+	if e.Raft.GetType() == pb.MsgApp {
+		n.verifyOwnEntries(e.Raft.GetEntries())
+	}
+	if n.logDamage == nil && !n.override.isLost(e.To) {
 		e.GroupID, e.From = n.config.GroupID, n.config.ID
 		n.config.Output.Send(e)
 	}

@@ -74,7 +74,7 @@ func (n *Node) receivePoll(from uint64, poll Poll) {
 
 func (n *Node) answerPolls() {
 	n.responder.pending = slices.DeleteFunc(n.responder.pending, func(poll pendingPoll) bool {
-		if n.emittedIndex < poll.commitIndex {
+		if n.emittedIndex < poll.commitIndex || !n.verifyLastEntry() {
 			return false
 		}
 		n.sendWhenDurable(Envelope{To: poll.from, Report: &Report{poll.nonce, n.getTerm(), n.log.Last(), n.membership}})

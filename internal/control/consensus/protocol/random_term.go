@@ -18,33 +18,15 @@ const (
 	minRandomOffset = 1 << 10
 )
 
-// TermMode is how a candidate reaches a random term.
-type TermMode uint32
-
-const (
-	// TermModePreVote repeats the pre-vote in that term. The rejoin of 77eb4b2 fences only one term, so it needs a
-	// quorum in the term before a candidate's.
-	TermModePreVote TermMode = iota
-	// TermModeDirect requests votes at once. Every voter must fence a whole block of terms when it rejoins.
-	TermModeDirect
-	// TermModeConsecutive is the behavior of 77eb4b2, for tests of its candidates.
-	TermModeConsecutive
-)
-
 // randomizeTerm restarts an election near the start of a block in a random term of that block.
 func (n *Node) randomizeTerm() {
 	offset := n.getTerm() % TermBlockSize
-	if n.role != raft.StateCandidate || offset == 0 || offset >= minRandomOffset || n.config.GetTermMode() == TermModeConsecutive {
+	if n.role != raft.StateCandidate || offset == 0 || offset >= minRandomOffset {
 		return
 	}
-	term := n.getTerm() - offset + minRandomOffset + n.config.Random.Uint64N(TermBlockSize/2)
-	if n.config.GetTermMode() == TermModeDirect {
-		// MsgTimeoutNow skips the pre-vote, which the candidate has already won.
-		n.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &n.config.ID, Term: &term})
-	} else {
-		n.raiseTerm(term)
-		_ = n.raw.Campaign() // It never fails.
-	}
+	term := n.getTerm() - offset + minRandomOffset + n.config.TermRandom.Uint64N(TermBlockSize/2)
+	// MsgTimeoutNow skips the pre-vote, which the candidate has already won.
+	n.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &n.config.ID, Term: &term})
 	n.election.attemptCount = max(n.election.attemptCount-1, 0) // Both terms are one attempt.
 	n.drainReady()
 }

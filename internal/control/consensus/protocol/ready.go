@@ -36,14 +36,16 @@ func (n *Node) drainReady() {
 		if ready.SoftState != nil {
 			n.role, n.leader = ready.RaftState, ready.Lead
 		}
+		n.addOwnChecksums(ready.Entries)
 		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
-				n.startWrite(m)
-			case raft.LocalApplyThread:
-				n.startApply(m)
-			default:
+			switch {
+			case !raft.IsLocalMsgTarget(m.GetTo()):
 				n.sendRaftMessage(m)
+			case !n.verifyOwnEntries(m.GetEntries()):
+			case m.GetTo() == raft.LocalAppendThread:
+				n.startWrite(m)
+			default:
+				n.startApply(m)
 			}
 		}
 		for _, state := range ready.ReadStates {
@@ -115,7 +117,7 @@ func (n *Node) startWrite(m *pb.Message) {
 func (n *Node) recordStoredChanges(entries []*pb.Entry) {
 	n.storedChangeIndex = min(n.storedChangeIndex, n.log.Last().Index)
 	for _, entry := range entries {
-		if entry.GetType() != pb.EntryNormal {
+		if isMembershipChange(entry) {
 			n.storedChangeIndex = entry.GetIndex()
 		}
 	}
@@ -161,13 +163,13 @@ func (n *Node) startApply(m *pb.Message) {
 	batch := Batch{Entries: make([]Committed, len(m.GetEntries())), responses: m.GetResponses()}
 	for i, entry := range m.GetEntries() {
 		committed := &batch.Entries[i]
-		committed.Position = Position{entry.GetTerm(), entry.GetIndex()}
+		committed.Position, committed.entry = Position{entry.GetTerm(), entry.GetIndex()}, entry
 		committed.Done = n.takeProposal(committed.Position)
-		if entry.GetType() == pb.EntryNormal {
-			committed.Data = entry.GetData()
-		} else {
+		if isMembershipChange(entry) {
 			n.applyMembershipChange(entry)
 			committed.Membership = new(n.membership)
+		} else {
+			committed.Data = getPayload(entry)
 		}
 		n.emittedIndex = entry.GetIndex()
 		if len(committed.Data) > 0 && entry.GetTerm() > n.resumedTerm {
@@ -179,7 +181,7 @@ func (n *Node) startApply(m *pb.Message) {
 
 func (n *Node) applyMembershipChange(entry *pb.Entry) {
 	change := &pb.ConfChangeV2{}
-	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+	if err := proto.Unmarshal(getPayload(entry), change); err != nil {
 		panic(fmt.Sprintf("committed configuration change at index=%d: %v", entry.GetIndex(), err))
 	}
 	n.releaseAppends(raft.None) // Followers report the membership to rejoining peers, so they learn of it at once.

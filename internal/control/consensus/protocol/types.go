@@ -42,6 +42,8 @@ type Committed struct {
 	Data       []byte                      // empty unless the entry is a proposal
 	Membership *Membership                 // set if the entry changed the membership
 	Done       func(result any, err error) // set if the entry was proposed on this node
+
+	entry *pb.Entry
 }
 
 // Batch is a run of committed entries. Batches are applied in order.

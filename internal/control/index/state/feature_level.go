@@ -12,9 +12,3 @@ func (m *Machine) raiseFeatureLevel(level uint32) error {
 	m.next.Ownership.FeatureLevel = level
 	return m.saveOwnership(m.next.Ownership.Spans, m.next.Ownership.Move)
 }
-
-// HasFeatureLevel implements consensus.FeatureReporter.
-func (m *Machine) HasFeatureLevel(level uint32) bool {
-	summary := m.GetSummary()
-	return summary.HasFeatureLevel(level)
-}

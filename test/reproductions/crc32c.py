@@ -1,0 +1,10 @@
+"""The checksum of log frames, table blocks and segments, which Python's standard library lacks."""
+
+
+def compute_crc32c(data, previous_checksum=0):
+    checksum = previous_checksum ^ 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return checksum ^ 0xFFFFFFFF
