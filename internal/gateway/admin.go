@@ -94,5 +94,5 @@ func (g *Gateway) GetNodeDiagnostics(ctx context.Context, name, target string) (
 			return wire.GetDiagnostics.Call(ctx, g.Client, current.GetTarget(node.Id), &wire.DiagnosticsRequest{Target: target})
 		}
 	}
-	return nil, apierror.Errorf(http.StatusNotFound, "node_not_found", "node %q is not a control or storage node of this cluster", name)
+	return nil, apierror.Errorf(apierror.KindNotFound, "node_not_found", "node %q is not a control or storage node of this cluster", name)
 }

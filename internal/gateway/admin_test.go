@@ -24,5 +24,5 @@ func TestRefusalAfterALostAdminReplyLeavesTheOutcomeOpen(t *testing.T) {
 	})
 	_, err := c.beginOperation(t).CallAdmin(&wire.AdminRequest{Method: http.MethodDelete, Target: "/v1/admin/tokens/own"})
 	require.ErrorContains(t, err, "status 401")
-	require.Equal(t, http.StatusGatewayTimeout, apierror.Classify(err).Status)
+	require.Equal(t, apierror.KindOutcomeUnknown, apierror.Classify(err).Kind)
 }

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"net/http"
 	"strconv"
 	"time"
 
@@ -65,11 +64,11 @@ func (c *clientProcess) attemptWrite(o *operation, options writepath.Options) ou
 			c.observeVersion(o, result.Version, result.ExpiresAtMs)
 		}
 		return outcomeSucceeded
-	case errors.Is(err, errNoResponse) || failure.Status == http.StatusGatewayTimeout:
+	case errors.Is(err, errNoResponse) || failure.Kind == apierror.KindOutcomeUnknown:
 		return outcomeUnknown
-	case failure.Status == http.StatusPreconditionFailed || o.kind == kindRenewal && errors.Is(err, apierror.ErrNotFound):
+	case failure.Kind == apierror.KindConditionFailed || o.kind == kindRenewal && errors.Is(err, apierror.ErrNotFound):
 		return outcomeConditionFailed
-	case failure.Status == http.StatusBadRequest || failure.Status == http.StatusUnprocessableEntity:
+	case failure.Kind == apierror.KindInvalid || failure.Kind == apierror.KindKeyReused:
 		c.reportViolation(NoInternalFailure, "%s was refused as invalid: %v", o, err)
 	}
 	c.recordEvent("write attempt refused "+failure.Code, "operation", o.id, "error", err)

@@ -5,7 +5,6 @@ package admission
 
 import (
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 
@@ -41,7 +40,7 @@ var (
 )
 
 func newOverloadError(format string, arguments ...any) error {
-	return apierror.Errorf(http.StatusServiceUnavailable, "overloaded", format, arguments...)
+	return apierror.Errorf(apierror.KindUnavailable, "overloaded", format, arguments...)
 }
 
 // Scheduler is safe for concurrent use. Without contention, small requests cost it only atomic operations.

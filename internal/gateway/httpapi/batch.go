@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"net/http"
-
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/gateway"
@@ -12,7 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/inflight"
 )
 
-var errValueNotBatched = apierror.Errorf(http.StatusMisdirectedRequest, "value_not_batched",
+var errValueNotBatched = apierror.Errorf(apierror.KindNotBatchable, "value_not_batched",
 	"the value exceeds the %d bytes that a batch carries; get it with a request of its own", batch.MaxValueBytes)
 
 // serveBatch only receives the frames. The server then passes each of them to ServeRequest.

@@ -62,7 +62,7 @@ func checkPostIsCopy(ctx *httpserver.Exchange) error {
 		return nil
 	}
 	ctx.Response.Header.Set("Allow", "GET, HEAD, PUT, POST, PATCH, DELETE")
-	return apierror.Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
+	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
 }
 
 // selectContentType drops a type that an HTTP library has added for the empty body, as curl -d does for a form.

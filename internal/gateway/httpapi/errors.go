@@ -46,7 +46,7 @@ func encodeError(failure *apierror.Error) []byte {
 
 func writeError(ctx *httpserver.Exchange, err error) {
 	failure := apierror.Classify(err)
-	httpio.SetFailureStatus(ctx, failure.Status)
+	httpio.SetFailureStatus(ctx, httpio.GetStatus(failure))
 	ctx.Response.Header.Set(errorCodeHeader, failure.Code)
 	if errors.Is(err, apierror.ErrResultStored) {
 		ctx.Response.Header.Set("X-Result-Stored", "1")

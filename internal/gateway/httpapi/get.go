@@ -65,11 +65,11 @@ func setGetResponse(ctx *httpserver.Exchange, get *httpio.Get, result readpath.G
 	case readpath.OutcomeNotModified:
 		ctx.SetStatusCode(http.StatusNotModified)
 	case readpath.OutcomeConditionFailed:
-		return apierror.Errorf(http.StatusPreconditionFailed, "precondition_failed",
+		return apierror.Errorf(apierror.KindConditionFailed, "precondition_failed",
 			"If-Match is %.100s, but the version is %d", get.IfMatchText, head.Version)
 	case readpath.OutcomeEmptyRange:
 		headers.Set("Content-Range", fmt.Sprintf("bytes */%d", head.Size))
-		return apierror.Errorf(http.StatusRequestedRangeNotSatisfiable, "range_invalid",
+		return apierror.Errorf(apierror.KindRangeEmpty, "range_invalid",
 			"Range %.100q selects no bytes of a value of %d bytes", get.RangeText, head.Size)
 	case readpath.OutcomeValueTooLarge:
 		get.Operation.PrepayRepetition()

@@ -48,7 +48,7 @@ func (s *server) route(ctx *httpserver.Exchange, operation *gateway.Operation, p
 		return httpio.WriteJSON(ctx, http.StatusOK, map[string]string{"status": "ok"})
 	case "/readyz":
 		if s.isStopping.Load() {
-			return apierror.Errorf(http.StatusServiceUnavailable, "shutting_down", "the gateway is shutting down")
+			return apierror.Errorf(apierror.KindUnavailable, "shutting_down", "the gateway is shutting down")
 		}
 		if err := s.gateway.CheckReadiness(); err != nil {
 			return err

@@ -38,7 +38,7 @@ func authenticateTenant(ctx *httpserver.Exchange, operation *gateway.Operation) 
 	case err != nil || len(idText) == 0 && !grant.IsAdmin():
 		return grant, err
 	case len(idText) == 0:
-		return grant, apierror.Errorf(http.StatusForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.TokenID)
+		return grant, apierror.Errorf(apierror.KindForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.TokenID)
 	}
 	tenantID, parseErr := strconv.ParseUint(string(idText), 16, 64)
 	if err := tenants.CheckAdmin(grant); err != nil || parseErr != nil {

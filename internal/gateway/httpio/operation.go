@@ -49,7 +49,7 @@ func ReadBody(ctx *httpserver.Exchange, maxBytes int) ([]byte, error) {
 	content, err := io.ReadAll(io.LimitReader(source, int64(maxBytes)+1))
 	switch {
 	case len(content) > maxBytes:
-		return nil, apierror.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
+		return nil, apierror.Errorf(apierror.KindTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
 	case err != nil:
 		return nil, inflight.NewUploadError(len(content), err)
 	}

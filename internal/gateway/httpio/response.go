@@ -33,5 +33,5 @@ func WriteJSON(ctx *httpserver.Exchange, status int, content any) error {
 // RefuseMethod returns the error for a method that is not in the list allowed.
 func RefuseMethod(ctx *httpserver.Exchange, allowed string) error {
 	ctx.Response.Header.Set("Allow", allowed)
-	return apierror.Errorf(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q; expected %s", ctx.Method(), allowed)
+	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "method is %.20q; expected %s", ctx.Method(), allowed)
 }

@@ -1,8 +1,6 @@
 package inflight
 
 import (
-	"net/http"
-
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
@@ -18,7 +16,7 @@ const (
 	ActionDelete
 )
 
-var errNotAuthenticated = apierror.Errorf(http.StatusUnauthorized, "token_missing", "the request has no accepted token")
+var errNotAuthenticated = apierror.Errorf(apierror.KindUnauthenticated, "token_missing", "the request has no accepted token")
 
 // Authorize is the only place that decides whether the request's token permits action on a key of Tenant. Every
 // operation of the read path and the write path calls it for each key, before it has any effect.
@@ -32,7 +30,7 @@ func (r *Request) Authorize(action Action, _ []byte) error {
 	case grant.Tenant.ID != r.Tenant.ID:
 		return tenants.CheckAdmin(*grant)
 	case grant.IsReadOnly && (action == ActionWrite || action == ActionDelete):
-		return apierror.Errorf(http.StatusForbidden, "token_read_only", "token %s is read-only", grant.TokenID)
+		return apierror.Errorf(apierror.KindForbidden, "token_read_only", "token %s is read-only", grant.TokenID)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"net/http"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/encoding/batch"
@@ -26,7 +25,7 @@ func (r *Request) ReceiveBatch(tenant clustermap.Account, source io.Reader, size
 	// Each operation copies its header and its value.
 	chunks, err := r.ReceiveBody(&Receiver{Source: source, MaxSize: size, GetMemorySize: func(size int) int { return 2 * size }})
 	if errors.Is(err, ErrBodyTooLarge) {
-		return nil, apierror.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the batch exceeds the limit of %d bytes", size)
+		return nil, apierror.Errorf(apierror.KindTooLarge, "body_too_large", "the batch exceeds the limit of %d bytes", size)
 	} else if err != nil {
 		return nil, err
 	}

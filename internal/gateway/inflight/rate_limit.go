@@ -1,7 +1,6 @@
 package inflight
 
 import (
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +41,7 @@ func (r *Request) checkRateLimit() error {
 	tenant := r.admitter.rateLimits.Get(r.Tenant.ID)
 	isPrepaid := !r.Input.IsBatched() && tenant.addPrepaidCount(-1, limit)
 	if !isPrepaid && !tenant.allowRequest(limit) {
-		return apierror.Errorf(http.StatusTooManyRequests, "rate_limited",
+		return apierror.Errorf(apierror.KindRateLimited, "rate_limited",
 			"tenant %s is over its requests_per_second of %d", r.Tenant.Name, limit)
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"net/http"
 	"os"
 	"time"
 
@@ -118,7 +117,7 @@ func (r *Request) convertSpoolError(err error) error {
 	if r.admitter.LogLimit.Allow() {
 		r.admitter.Logger.Warn("cannot keep a body in a temporary file", "tenant", r.Tenant.Name, "error", err)
 	}
-	return apierror.Errorf(http.StatusServiceUnavailable, "overloaded", "the gateway has no temporary space for the request body")
+	return apierror.Errorf(apierror.KindUnavailable, "overloaded", "the gateway has no temporary space for the request body")
 }
 
 // readChunk does not use io.ReadFull, which reports a truncated source like one that ends inside the chunk.
@@ -153,7 +152,7 @@ func NewUploadError(byteCount int, cause error) error {
 		return refusal
 	}
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
-		return apierror.Errorf(http.StatusServiceUnavailable, "upload_timeout", "the request stalled after %d bytes of its body", byteCount)
+		return apierror.Errorf(apierror.KindUnavailable, "upload_timeout", "the request stalled after %d bytes of its body", byteCount)
 	}
 	return apierror.Invalidf("upload_incomplete", "the request body ended after %d bytes: %v", byteCount, cmp.Or(cause, io.ErrUnexpectedEOF))
 }

@@ -3,7 +3,6 @@
 package inflight
 
 import (
-	"net/http"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -78,7 +77,7 @@ func (r *Request) updateDeadline() {
 func (r *Request) CheckDeadline() error {
 	r.updateDeadline()
 	if excess := time.Since(r.Deadline); excess >= 0 {
-		return apierror.Errorf(http.StatusServiceUnavailable, "request_expired",
+		return apierror.Errorf(apierror.KindUnavailable, "request_expired",
 			"the request did not take effect: it waited up to %s in the gateway; the limit is %s",
 			(limits.AnswerTimeout + excess).Round(time.Millisecond), limits.AnswerTimeout)
 	}

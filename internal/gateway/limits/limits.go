@@ -2,7 +2,6 @@
 package limits
 
 import (
-	"net/http"
 	"time"
 	"unicode/utf8"
 
@@ -47,7 +46,7 @@ func ValidateKeyText(parameter string, text []byte) error {
 // ValidateValueSize checks the length of a value.
 func ValidateValueSize(size int) error {
 	if size > body.MaxSize {
-		return apierror.Errorf(http.StatusRequestEntityTooLarge, "value_too_large", "value is %d bytes; the limit is %d", size, body.MaxSize)
+		return apierror.Errorf(apierror.KindTooLarge, "value_too_large", "value is %d bytes; the limit is %d", size, body.MaxSize)
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package readpath
 
 import (
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -118,7 +117,7 @@ func TestGetLeavesASharedFetchAtItsOwnDeadline(t *testing.T) {
 	early := c.beginOperation(t)
 	early.request.Deadline = time.Now().Add(100 * time.Millisecond)
 	_, err := early.readByHash(head)
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(err).Kind)
 	early.ReleaseBodies()
 
 	// The fetch still serves the gets that have time left.

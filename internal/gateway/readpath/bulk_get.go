@@ -3,7 +3,6 @@ package readpath
 import (
 	"bytes"
 	"errors"
-	"net/http"
 	"sync"
 
 	"github.com/corvane/certkv/internal/cluster/body"
@@ -44,7 +43,7 @@ func (r *Reader) GetMany(keys [][]byte, maxBytes, minReservation int) ([]BulkIte
 			return nil, err
 		}
 		if byteCount > maxBytes {
-			return nil, apierror.Errorf(http.StatusRequestEntityTooLarge, "response_too_large",
+			return nil, apierror.Errorf(apierror.KindTooLarge, "response_too_large",
 				"the values are %d bytes in total; the limit is %d", byteCount, maxBytes)
 		}
 		if err := r.request.WaitForShare(admission.SizedWork, getBulkDownloadCost(items)); err != nil {

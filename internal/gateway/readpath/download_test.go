@@ -3,7 +3,6 @@ package readpath
 import (
 	"bytes"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"testing"
 
@@ -121,7 +120,7 @@ func TestDownloadSendsNoUnverifiedByte(t *testing.T) {
 		if err == nil {
 			err = download.SendTo(&output)
 		}
-		require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status, "damage %d", index)
+		require.Equal(t, apierror.KindUnavailable, apierror.Classify(err).Kind, "damage %d", index)
 		require.True(t, len(output.Received) < len(value) && bytes.HasPrefix(value, output.Received), "damage %d", index)
 	}
 }

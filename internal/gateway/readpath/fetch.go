@@ -1,7 +1,6 @@
 package readpath
 
 import (
-	"net/http"
 	"sync"
 	"time"
 
@@ -32,7 +31,7 @@ type loadedBody struct {
 }
 
 // A shared fetch may belong to a request with a later deadline.
-var errFetchTimeout = apierror.Errorf(http.StatusServiceUnavailable, "body_unavailable",
+var errFetchTimeout = apierror.Errorf(apierror.KindUnavailable, "body_unavailable",
 	"no storage node supplied the body before the request's deadline")
 
 // fetchBody returns the verified body of head, which is one piece. It is valid until ReleaseBodies.

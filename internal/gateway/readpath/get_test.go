@@ -1,7 +1,6 @@
 package readpath
 
 import (
-	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,7 +62,7 @@ func TestGetOfAMissingBodyIsUnavailableAndNotAbsent(t *testing.T) {
 		c.OnLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return fakecluster.NewHead(1, "lost"), nil }
 	})
 	result := c.beginOperation(t).GetAndWait(GetRequest{Key: []byte("key")})
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(result.Err).Status)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(result.Err).Kind)
 }
 
 func TestSearchForAHashIsRepeatedUntilItCoversTheTenant(t *testing.T) {

@@ -2,7 +2,6 @@ package readpath
 
 import (
 	"cmp"
-	"net/http"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -12,7 +11,7 @@ import (
 )
 
 // ErrHashUnknown is the answer of FindHash if no key matches.
-var ErrHashUnknown = apierror.Errorf(http.StatusNotFound, "hash_unknown", "the tenant has no live key with from_hash; upload the value")
+var ErrHashUnknown = apierror.Errorf(apierror.KindNotFound, "hash_unknown", "the tenant has no live key with from_hash; upload the value")
 
 // GetHead returns the key's current head, or apierror.ErrNotFound.
 func (r *Reader) GetHead(key []byte) (*wire.Head, error) {

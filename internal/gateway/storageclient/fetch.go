@@ -2,7 +2,6 @@ package storageclient
 
 import (
 	"errors"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -143,7 +142,7 @@ func (f *bodyFetch) recordResult(result FetchResult) {
 }
 
 func (f *bodyFetch) fail(cause error) {
-	f.finish(FetchResult{Err: apierror.Errorf(http.StatusServiceUnavailable, "body_unavailable",
+	f.finish(FetchResult{Err: apierror.Errorf(apierror.KindUnavailable, "body_unavailable",
 		"none of %d storage nodes supplied body %s: %v", len(f.sources), f.hash, cause)})
 }
 

@@ -1,7 +1,6 @@
 package tenants
 
 import (
-	"net/http"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -13,7 +12,7 @@ import (
 // is unknown, so a new token works at once.
 func (d *Directory) Authenticate(task *eventloop.Task, token []byte, now, deadline time.Time) (clustermap.Grant, error) {
 	if len(token) == 0 {
-		return clustermap.Grant{}, apierror.Errorf(http.StatusUnauthorized, "token_missing", "the Authorization header has no Bearer token")
+		return clustermap.Grant{}, apierror.Errorf(apierror.KindUnauthenticated, "token_missing", "the Authorization header has no Bearer token")
 	}
 	hash, isConfirmed := clustermap.HashToken(token), d.isConfirmed(now)
 	grant, isKnown := d.tenants.FindGrant(hash)
@@ -32,7 +31,7 @@ func (d *Directory) Authenticate(task *eventloop.Task, token []byte, now, deadli
 	if grant, ok := d.tenants.FindGrant(hash); ok {
 		return grant, nil
 	}
-	return clustermap.Grant{}, apierror.Errorf(http.StatusUnauthorized, "token_invalid", "the token in the Authorization header is not valid")
+	return clustermap.Grant{}, apierror.Errorf(apierror.KindUnauthenticated, "token_invalid", "the token in the Authorization header is not valid")
 }
 
 // AuthenticateOperator is Authenticate for routes that expose no keys. Any control node may vouch for the
@@ -48,10 +47,10 @@ func (d *Directory) AuthenticateOperator(task *eventloop.Task, token []byte, now
 // CheckAdmin refuses every other kind of token.
 func CheckAdmin(grant clustermap.Grant) error {
 	if grant.IsMonitoring() {
-		return apierror.Errorf(http.StatusForbidden, "token_monitoring_only", "token %s permits only metrics and the status", grant.TokenID)
+		return apierror.Errorf(apierror.KindForbidden, "token_monitoring_only", "token %s permits only metrics and the status", grant.TokenID)
 	}
 	if !grant.IsAdmin() {
-		return apierror.Errorf(http.StatusForbidden, "admin_token_required", "token %s belongs to a tenant; expected an admin token", grant.TokenID)
+		return apierror.Errorf(apierror.KindForbidden, "admin_token_required", "token %s belongs to a tenant; expected an admin token", grant.TokenID)
 	}
 	return nil
 }

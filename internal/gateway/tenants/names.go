@@ -2,7 +2,6 @@ package tenants
 
 import (
 	"context"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +31,7 @@ func (d *Directory) FindByName(task *eventloop.Task, name string, deadline time.
 		tenant = d.tenants.FindByName(name)
 	}
 	if tenant == nil {
-		return clustermap.Account{}, apierror.Errorf(http.StatusNotFound, "tenant_not_found", "tenant %q does not exist", name)
+		return clustermap.Account{}, apierror.Errorf(apierror.KindNotFound, "tenant_not_found", "tenant %q does not exist", name)
 	}
 	return clustermap.GetAccount(tenant), nil
 }
@@ -44,7 +43,7 @@ func (d *Directory) FindByID(task *eventloop.Task, tenantID uint64, deadline tim
 			return clustermap.GetAccount(tenant), nil
 		}
 		if isRefreshed {
-			return clustermap.Account{}, apierror.Errorf(http.StatusUnauthorized, "tenant_deleted", "no active tenant has id %016x", tenantID)
+			return clustermap.Account{}, apierror.Errorf(apierror.KindUnauthenticated, "tenant_deleted", "no active tenant has id %016x", tenantID)
 		}
 		if err := d.Refresh(task, deadline); err != nil {
 			return clustermap.Account{}, err

@@ -4,7 +4,6 @@ package workerskv
 
 import (
 	"bytes"
-	"net/http"
 	"net/url"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -126,13 +125,13 @@ func (r *request) findTenant() (clustermap.Account, error) {
 	name := r.route.namespace
 	if own := r.grant.Tenant; !r.grant.IsAdmin() {
 		if !bytes.Equal(name, []byte(own.Name)) {
-			return clustermap.Account{}, apierror.Errorf(http.StatusForbidden, "namespace_forbidden", "namespace is %.100q, but token %s belongs to namespace %q", name, r.grant.TokenID, own.Name)
+			return clustermap.Account{}, apierror.Errorf(apierror.KindForbidden, "namespace_forbidden", "namespace is %.100q, but token %s belongs to namespace %q", name, r.grant.TokenID, own.Name)
 		}
 		return own, nil
 	}
 	tenant, err := r.operation.FindTenant(string(name))
 	// Clients take a 404 on a key's route for an absent key.
-	if err != nil && r.route.isKeyRoute() && apierror.Classify(err).Status == http.StatusNotFound {
+	if err != nil && r.route.isKeyRoute() && apierror.Classify(err).Kind == apierror.KindNotFound {
 		err = apierror.Invalidf("tenant_not_found", "namespace %.100q does not exist", name)
 	}
 	return tenant, err

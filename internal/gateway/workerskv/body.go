@@ -3,7 +3,6 @@ package workerskv
 import (
 	"errors"
 	"io"
-	"net/http"
 
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/inflight"
@@ -50,7 +49,7 @@ func (r *request) decodeBody(maxBytes int, decode func(text []byte) error) error
 		chunks, err = r.operation.ReceiveBody(receiver)
 	}
 	if errors.Is(err, inflight.ErrBodyTooLarge) {
-		return apierror.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
+		return apierror.Errorf(apierror.KindTooLarge, "body_too_large", "the request body exceeds the limit of %d bytes", maxBytes)
 	} else if err != nil {
 		return err
 	}

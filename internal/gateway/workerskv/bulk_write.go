@@ -134,7 +134,7 @@ func decodeWrites(text []byte, decode writeDecoder) (writes []writepath.BulkWrit
 		}
 		if err := write.Validate(); err != nil {
 			failure := apierror.Classify(err)
-			return nil, apierror.Errorf(failure.Status, failure.Code, "element %d: %s", len(writes), failure.Message)
+			return nil, apierror.Errorf(failure.Kind, failure.Code, "element %d: %s", len(writes), failure.Message)
 		}
 		writes = append(writes, write)
 	}

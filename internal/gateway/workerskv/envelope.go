@@ -69,7 +69,8 @@ func writeFailure(ctx *httpserver.Exchange, err error, result any) {
 	if !ok {
 		code = codeGeneric
 	}
+	status := httpio.GetStatus(failure)
 	ctx.ResetBody()
-	httpio.SetFailureStatus(ctx, failure.Status)
-	_ = httpio.WriteJSON(ctx, failure.Status, envelope{Errors: []errorInfo{{code, failure.Message}}, Result: result}) // strings and numbers always encode
+	httpio.SetFailureStatus(ctx, status)
+	_ = httpio.WriteJSON(ctx, status, envelope{Errors: []errorInfo{{code, failure.Message}}, Result: result}) // strings and numbers always encode
 }

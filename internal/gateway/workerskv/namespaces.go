@@ -198,5 +198,5 @@ func (r *request) callAdmin(method, target string, content []byte, result any) e
 	if err := json.Unmarshal(response.Body, &failure); err != nil {
 		return err
 	}
-	return apierror.Errorf(int(response.Status), failure.Error.Code, "%s", failure.Error.Message)
+	return apierror.Errorf(httpio.FindKind(int(response.Status)), failure.Error.Code, "%s", failure.Error.Message)
 }

@@ -3,7 +3,6 @@ package workerskv
 import (
 	"fmt"
 	"hash/maphash"
-	"net/http"
 	"sync"
 	"time"
 
@@ -102,7 +101,7 @@ func (r *request) recordFailure(err error) {
 	if r.callHash == 0 || r.attempt != writepath.AttemptFirst && r.attempt != writepath.AttemptRetryAfterAnswer {
 		return
 	}
-	if status := apierror.Classify(err).Status; status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+	if kind := apierror.Classify(err).Kind; kind == apierror.KindRateLimited || kind == apierror.KindUnavailable {
 		answeredCalls.addCall(r.callHash)
 	}
 }

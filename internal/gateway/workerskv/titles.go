@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"unicode"
@@ -29,7 +28,7 @@ func (r *request) checkTitleUnused(title, ownID string) ([]namespace, error) {
 
 // convertConflict reports a name or title that a concurrent request took after checkTitleUnused.
 func convertConflict(err error) error {
-	if failure := apierror.Classify(err); failure.Status == http.StatusConflict {
+	if failure := apierror.Classify(err); failure.Kind == apierror.KindConflict {
 		return apierror.Invalidf("tenant_exists", "%s", failure.Message)
 	}
 	return err

@@ -3,7 +3,6 @@ package writepath
 import (
 	"cmp"
 	"errors"
-	"net/http"
 	"sync"
 	"sync/atomic"
 
@@ -75,7 +74,7 @@ func (w *Writer) WriteMany(writes []BulkWrite) error {
 		write.IsApplied = err == nil
 		if write.IsApplied {
 			appliedCount.Add(1)
-		} else if apierror.Classify(err).Status == http.StatusGatewayTimeout {
+		} else if apierror.Classify(err).Kind == apierror.KindOutcomeUnknown {
 			mayHaveApplied.Store(true)
 		}
 		if errors.Is(err, errSuperseded) { // Every further retry would stop at the same key.
@@ -88,7 +87,7 @@ func (w *Writer) WriteMany(writes []BulkWrite) error {
 		err = errSuperseded
 	}
 	if err != nil && (appliedCount.Load() > 0 || mayHaveApplied.Load()) {
-		return apierror.Errorf(http.StatusGatewayTimeout, "bulk_incomplete", "%d of %d writes took effect, and the others may or may not have: %v", appliedCount.Load(), len(writes), err)
+		return apierror.Errorf(apierror.KindOutcomeUnknown, "bulk_incomplete", "%d of %d writes took effect, and the others may or may not have: %v", appliedCount.Load(), len(writes), err)
 	}
 	return err
 }
@@ -146,7 +145,7 @@ func (w *Writer) checkEarliestExpiry(writes []BulkWrite) error {
 			err = apierror.Unavailablef("index group %d did not answer: %v", groupID, err)
 		case expiresAt*1000 <= timeMs:
 			failure := apierror.Classify(newPastExpiryError(expiresAt))
-			return apierror.Errorf(failure.Status, failure.Code, "key %.100q: %s", key, failure.Message)
+			return apierror.Errorf(failure.Kind, failure.Code, "key %.100q: %s", key, failure.Message)
 		case expiresAt*1000 <= latestTimeMs:
 			err = apierror.Unavailablef("key %.100q: index group %d cannot tell yet whether expires_at %d passed during its downtime", key, groupID, expiresAt)
 		default:

@@ -1,7 +1,6 @@
 package writepath
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
@@ -42,5 +41,5 @@ func TestBulkPutWithAnExpiryWithinDowntimeChangesNothing(t *testing.T) {
 	writes := []BulkWrite{{Key: []byte("a")}, {Key: []byte("b"), Attributes: Attributes{ExpiresAt: expiresAt.Unix()}}}
 	err := operation.WriteMany(writes)
 	require.False(t, writes[0].IsApplied)
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(err).Kind)
 }

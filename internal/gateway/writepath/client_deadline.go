@@ -3,7 +3,6 @@ package writepath
 import (
 	"bytes"
 	"math"
-	"net/http"
 	"strconv"
 	"time"
 
@@ -36,9 +35,9 @@ const (
 
 // The refusals after which a client needs a new deadline.
 var (
-	ErrDeadlineRequired = &apierror.Error{Status: http.StatusConflict, Code: "deadline_required",
+	ErrDeadlineRequired = &apierror.Error{Kind: apierror.KindConflict, Code: "deadline_required",
 		Message: "X-Write-Deadline does not cover this key, so no attempt with it takes effect; use the one in this response"}
-	ErrDeadlineExpired = &apierror.Error{Status: http.StatusConflict, Code: "deadline_expired",
+	ErrDeadlineExpired = &apierror.Error{Kind: apierror.KindConflict, Code: "deadline_expired",
 		Message: "X-Write-Deadline has passed, or the tenant's ranges have moved; this attempt had no effect, but earlier ones may have had"}
 )
 

@@ -2,7 +2,6 @@ package writepath
 
 import (
 	"fmt"
-	"net/http"
 	"regexp"
 	"testing"
 	"time"
@@ -55,7 +54,7 @@ func TestIndexGetsTheClientsDeadline(t *testing.T) {
 	c.Mutex.Unlock()
 	require.Len(t, applied, 2)
 	require.Equal(t, nowMs+20_000+89_000, applied[0])
-	require.Equal(t, http.StatusGatewayTimeout, apierror.Classify(deleteKey(formatDeadline(fakecluster.GroupID, -90*time.Second))).Status)
+	require.Equal(t, apierror.KindOutcomeUnknown, apierror.Classify(deleteKey(formatDeadline(fakecluster.GroupID, -90*time.Second))).Kind)
 }
 
 func TestRouteDigestChangesOnlyWithTheTenantsRoutes(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/release"
@@ -78,7 +77,7 @@ func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err er
 			}
 			return pending.Result, pending.convertStatus()
 		case errors.Is(err, storageclient.ErrFull) && !pending.mayHaveApplied:
-			return nil, apierror.Errorf(http.StatusServiceUnavailable, "storage_full", "the request did not take effect: %v", err)
+			return nil, apierror.Errorf(apierror.KindUnavailable, "storage_full", "the request did not take effect: %v", err)
 		case errors.Is(err, storageclient.ErrTooFewCopies) && !pending.mayHaveApplied:
 			return nil, err
 		case errors.Is(err, errGroupSilent):
@@ -194,11 +193,11 @@ func (p *pendingWrite) convertStatus() error {
 	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
 		return cmp.Or(p.refusal, errNotCertified)
 	case wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED:
-		return apierror.Errorf(http.StatusPreconditionFailed, "precondition_failed", "the key's current version does not satisfy If-Match or If-None-Match")
+		return apierror.Errorf(apierror.KindConditionFailed, "precondition_failed", "the key's current version does not satisfy If-Match or If-None-Match")
 	case wire.WriteStatus_WRITE_STATUS_FINGERPRINT_MISMATCH:
-		return apierror.Errorf(http.StatusUnprocessableEntity, "idempotency_key_reused", "Idempotency-Key was used for a different request on this key")
+		return apierror.Errorf(apierror.KindKeyReused, "idempotency_key_reused", "Idempotency-Key was used for a different request on this key")
 	case wire.WriteStatus_WRITE_STATUS_TENANT_DELETED:
-		return apierror.Errorf(http.StatusUnauthorized, "tenant_deleted", "the tenant was deleted")
+		return apierror.Errorf(apierror.KindUnauthenticated, "tenant_deleted", "the tenant was deleted")
 	case wire.WriteStatus_WRITE_STATUS_SUPERSEDED:
 		return errSuperseded
 	case wire.WriteStatus_WRITE_STATUS_SOURCE_ABSENT:
@@ -211,6 +210,6 @@ func (p *pendingWrite) convertStatus() error {
 		}
 		return p.clientDeadline.refusal
 	default:
-		return apierror.Errorf(http.StatusGatewayTimeout, "outcome_unknown", "the index returned the unknown status %d", status)
+		return apierror.Errorf(apierror.KindOutcomeUnknown, "outcome_unknown", "the index returned the unknown status %d", status)
 	}
 }

@@ -2,7 +2,6 @@ package writepath
 
 import (
 	"fmt"
-	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,8 +50,8 @@ func TestWriteSendsNoAttemptAfterAPause(t *testing.T) {
 	input.isPaused.Store(false)
 	_, putErr := operation.Put([]byte("key"), operation.NewUpload([]byte("value")), Attributes{}, Options{})
 	require.EqualValues(t, 1, writeCount.Load())
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(deleteErr).Status)
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(putErr).Status)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(deleteErr).Kind)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(putErr).Kind)
 }
 
 func TestRefreshLetsADeadlineCoverAnUnusedGroup(t *testing.T) {
@@ -126,7 +125,7 @@ func TestUnansweredWriteFollowsItsRangeOnlyAfterACancellation(t *testing.T) {
 	require.EqualValues(t, 1, executedCount)
 
 	executedCount, err = deleteDuringMove(t, wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, time.Second)
-	require.GreaterOrEqual(t, apierror.Classify(err).Status, http.StatusServiceUnavailable)
+	require.Contains(t, []apierror.Kind{apierror.KindUnavailable, apierror.KindOutcomeUnknown}, apierror.Classify(err).Kind)
 	require.Zero(t, executedCount)
 }
 
@@ -142,7 +141,7 @@ func TestUnansweredReadOfAResultLeavesTheOutcomeKnown(t *testing.T) {
 	})
 	options := Options{Deadline: fmt.Appendf(nil, "%x;%d=1", fakecluster.GroupID+1, fakecluster.GroupID+1)}
 	err := setTimeout(c.beginOperation(t), time.Minute).Delete([]byte("key"), options)
-	require.Equal(t, http.StatusConflict, apierror.Classify(err).Status)
+	require.Equal(t, apierror.KindConflict, apierror.Classify(err).Kind)
 }
 
 func (c *fakeCluster) publishRoutesEpoch(t *testing.T, epoch uint64) {

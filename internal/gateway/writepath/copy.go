@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -63,7 +62,7 @@ func (w *Writer) Copy(key []byte, source CopySource, attributes Attributes, opti
 		}
 	}
 	if errors.Is(err, storageclient.ErrTooFewCopies) {
-		pending.refuse(apierror.Errorf(http.StatusServiceUnavailable, "body_unavailable", "the request did not take effect: %v", err))
+		pending.refuse(apierror.Errorf(apierror.KindUnavailable, "body_unavailable", "the request did not take effect: %v", err))
 		result, err = w.commitWrite(pending)
 	}
 	if err == nil && pending.refusal == nil {

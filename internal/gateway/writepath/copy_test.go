@@ -1,7 +1,6 @@
 package writepath
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
@@ -28,7 +27,7 @@ func TestCopyStartsNoCallAfterItsDeadline(t *testing.T) {
 	operation.request.Input = fakecluster.FixedArrival(time.Now().Add(remainingTime - limits.AnswerTimeout))
 	_, err := operation.Copy([]byte("key"), CopySource{Key: []byte("source")}, Attributes{}, Options{IdempotencyKey: []byte("id")})
 	require.Error(t, err)
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(err).Kind)
 }
 
 func TestCopyStoresABodyThatTooFewMembersHave(t *testing.T) {

@@ -3,7 +3,6 @@ package writepath
 import (
 	"bytes"
 	"crypto/rand"
-	"net/http"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/release"
@@ -95,7 +94,7 @@ func describeRequest(write *wire.Write) *writeid.Request {
 func (w *Writer) checkUploadDuration(write *wire.Write) error {
 	limit := retentionMargin + limits.GetUploadTimeout(int(write.Size))
 	if duration := w.request.Deadline.Sub(w.request.StartedAt) - limits.AnswerTimeout; write.RetentionMs > 0 && duration > limit {
-		return apierror.Errorf(http.StatusServiceUnavailable, "upload_timeout",
+		return apierror.Errorf(apierror.KindUnavailable, "upload_timeout",
 			"the request took %s to arrive; with an Idempotency-Key the limit for its size is %s", duration.Round(time.Second), limit.Round(time.Second))
 	}
 	return nil

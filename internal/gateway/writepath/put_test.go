@@ -2,7 +2,6 @@ package writepath
 
 import (
 	"errors"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -28,7 +27,7 @@ func TestPutWithOneCopyIsNeverCommitted(t *testing.T) {
 			return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
 		}
 	})
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(c.putValue(t, "value", fakecluster.FailingTimeout)).Status)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(c.putValue(t, "value", fakecluster.FailingTimeout)).Kind)
 	heartbeat := &wire.HeartbeatRequest{}
 	c.service.storage.ReportDamage(heartbeat)
 	require.Equal(t, []uint32{body.Prefix{}.Encode(), body.Prefix{}.Encode()}, heartbeat.DamagedPrefixes)
@@ -92,7 +91,7 @@ func TestRetriesAfterALostReplyAreTheSameWriteAndEndIn504(t *testing.T) {
 			return wire.WriteStatus_WRITE_STATUS_NOT_OWNED, nil
 		}
 	})
-	require.Equal(t, http.StatusGatewayTimeout, apierror.Classify(c.putValue(t, "value", fakecluster.FailingTimeout)).Status)
+	require.Equal(t, apierror.KindOutcomeUnknown, apierror.Classify(c.putValue(t, "value", fakecluster.FailingTimeout)).Kind)
 	c.Mutex.Lock()
 	defer c.Mutex.Unlock()
 	require.Greater(t, len(writes), 1)
@@ -123,7 +122,7 @@ func TestStoreRoundWithSilentMembersEnds(t *testing.T) {
 	c.Mutex.Lock() // blocks every storage node
 	defer c.Mutex.Unlock()
 	err := c.putValue(t, "value", fakecluster.FailingTimeout)
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(err).Status)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(err).Kind)
 	require.ErrorContains(t, err, "too few members answered")
 }
 

@@ -1,7 +1,6 @@
 package writepath
 
 import (
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -40,7 +39,7 @@ func (w *Writer) CheckQuota(options Options) error {
 }
 
 func newQuotaError(tenant clustermap.Account) error {
-	return apierror.Errorf(http.StatusForbidden, "quota_exceeded",
+	return apierror.Errorf(apierror.KindForbidden, "quota_exceeded",
 		"the keys, values and metadata of tenant %s have reached its quota_bytes of %d; delete keys first", tenant.Name, tenant.QuotaBytes)
 }
 
@@ -87,7 +86,7 @@ func (w *Writer) chargeQuota(byteCount int) error {
 	meter := &s.tenants.Get(tenant.ID).quota
 	isOwn, err := w.waitForMeasurement(meter)
 	// Another put's measurement may precede a delete that was acknowledged before this put. The next one cannot.
-	if err != nil && !isOwn && apierror.Classify(err).Status == http.StatusForbidden {
+	if err != nil && !isOwn && apierror.Classify(err).Kind == apierror.KindForbidden {
 		_, err = w.waitForMeasurement(meter)
 	}
 	if err == nil {

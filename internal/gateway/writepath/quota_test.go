@@ -2,7 +2,6 @@ package writepath
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 	"time"
 
@@ -89,8 +88,8 @@ func TestUnmeasurableUsageRenewsTheAllowanceOnce(t *testing.T) {
 		return c.chargeQuota(t, testQuotaBytes, testQuotaBytes/50, timeout)
 	}
 	require.NoError(t, chargeQuota(time.Minute))
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(chargeQuota(time.Millisecond)).Status)
-	require.Equal(t, http.StatusServiceUnavailable, apierror.Classify(chargeQuota(time.Minute)).Status)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(chargeQuota(time.Millisecond)).Kind)
+	require.Equal(t, apierror.KindUnavailable, apierror.Classify(chargeQuota(time.Minute)).Kind)
 	c.Mutex.Lock()
 	usageErr = nil
 	c.Mutex.Unlock()

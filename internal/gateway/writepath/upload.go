@@ -3,7 +3,6 @@ package writepath
 import (
 	"errors"
 	"io"
-	"net/http"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/gateway/admission"
@@ -16,7 +15,7 @@ import (
 
 // newValueTooLargeError describes a value of unknown size that was not read beyond limit.
 func newValueTooLargeError(limit int) error {
-	return apierror.Errorf(http.StatusRequestEntityTooLarge, "value_too_large", "value is more than %d bytes, which is the limit", limit)
+	return apierror.Errorf(apierror.KindTooLarge, "value_too_large", "value is more than %d bytes, which is the limit", limit)
 }
 
 // Upload is a hashed value in memory.
