@@ -69,8 +69,8 @@ var defects = []defect{
 		// Only the gateway's own retries are applied twice: results under an Idempotency-Key are still stored.
 		name: "double apply", scenario: "TestLostCommitReplies", expected: []history.Promise{history.PromiseAtMostOnce},
 		substitutions: []substitution{{
-			"control/index/state/apply.go", "m.storeResult(write, position, outcomes[position])",
-			"if write.RetentionMs > 0 {\nm.storeResult(write, position, outcomes[position])\n}",
+			"control/index/state/apply_command.go", "m.recordOutcome(c, len(entry.commands), outcome)",
+			"if c.Identity.RetentionMs > 0 {\nm.recordOutcome(c, len(entry.commands), outcome)\n}",
 		}},
 	},
 	{
@@ -91,7 +91,7 @@ var defects = []defect{
 	},
 	{
 		name: "commit below the epoch floor", scenario: "TestCollectionBetweenStoreAndCommit", expected: lostBody,
-		substitutions: []substitution{{"control/index/state/apply.go", " || write.Epoch < m.next.EpochFloor)", ")"}},
+		substitutions: []substitution{{"control/index/state/apply_command.go", " || put.ReceiptEpoch < m.next.EpochFloor", ""}},
 	},
 	{
 		name: "collection with an incomplete list", scenario: "TestUnreachableIndexGroupStopsCollectionOnly", expected: lostBody,

@@ -128,6 +128,10 @@ var removedSafeguards = []struct {
 		substitution{"control/index/state/verify_export.go", "!bytes.Equal(head, heads[index])", "false"},
 	},
 	{
+		"checksum of a command", "control/index", "TestNoReplicaAppliesACommandThatWasDamagedInTheLeader",
+		substitution{"cluster/wire/command.go", "; actual != checksum {", "; actual != checksum && false {"},
+	},
+	{
 		"check of the leader's previous heads", "control/index", "TestOldHeadOfLeaderExpiresNoLiveHead",
 		substitution{"control/index/state/apply.go", "; isTrusted(copied) {", "; true {"},
 	},

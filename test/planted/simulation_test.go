@@ -53,7 +53,7 @@ var simulatedDefects = []struct {
 	},
 	{
 		"unknown index command is skipped", "unknown-command", simulation.KnownCommands,
-		substitution{"control/index/state/decode.go", "cmp.Or(wire.CheckKnown(entry), ", "cmp.Or("},
+		substitution{"control/index/state/decode.go", "cmp.Or(wire.CheckKnown(entry.IndexEntry), ", "cmp.Or("},
 	},
 	{
 		"gateway accepts a leader's own term", "", simulation.Linearizability,

@@ -11,10 +11,16 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 	}
 	s.Execute(request.ConvertToExecuteRequest(), func(response *wire.CommitResponse, err error) {
 		for _, result := range response.GetResults() {
-			if result.Status == wire.WriteStatus_WRITE_STATUS_TIME_UNCERTAIN || result.Status == wire.WriteStatus_WRITE_STATUS_CHECKSUM_MISMATCH {
-				result.Status = wire.WriteStatus_WRITE_STATUS_NOT_OWNED
-			}
+			result.Status = convertToLegacyStatus(result.Status)
 		}
 		reply(response, err)
 	})
+}
+
+// convertToLegacyStatus replaces a refusal that release 33871786 does not know with one that it retries.
+func convertToLegacyStatus(status wire.WriteStatus) wire.WriteStatus {
+	if status == wire.WriteStatus_WRITE_STATUS_TIME_UNCERTAIN || status == wire.WriteStatus_WRITE_STATUS_CHECKSUM_MISMATCH {
+		return wire.WriteStatus_WRITE_STATUS_NOT_OWNED
+	}
+	return status
 }

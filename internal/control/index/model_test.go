@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -46,6 +47,7 @@ func TestRandomHistoriesMatchAModelOnEveryReplica(t *testing.T) {
 			"move": m.stepMove, "move again": m.stepMove, "duplicate step": m.repeatStep,
 			"restart": func(t *rapid.T) { m.h.restart(drawGroup(t)) },
 			"flush":   m.flushStore,
+			"upgrade": func(*rapid.T) { m.h.setFeatureLevel(release.FeatureLevel3) },
 			"evict":   func(t *rapid.T) { m.h.service.getGroup(drawGroup(t)).machine.ClearCache() },
 			"wait": func(t *rapid.T) {
 				m.h.advanceClock(time.Duration(rapid.IntRange(0, 4000).Draw(t, "ms")) * time.Millisecond)

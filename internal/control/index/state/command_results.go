@@ -102,5 +102,5 @@ func (m *Machine) cancelAttempts(c *command) Outcome {
 }
 
 func (m *Machine) isAttemptCanceled(c *command) bool {
-	return m.results.hasResultUntil(getResultID(cancellationResult, c), c.Deadline.ElapsedMs)
+	return m.results.hasCancellation(getResultID(cancellationResult, c), c.Deadline.ElapsedMs)
 }

@@ -1,5 +1,7 @@
 package state
 
+import "github.com/corvane/certkv/internal/cluster/wire"
+
 const (
 	resultChunkLength  = 1024
 	minResultSlotCount = 16
@@ -19,6 +21,8 @@ type resultBucket struct {
 	chunks [][]identifiedResult
 	count  int
 	packed []byte // the current entry's records
+	// hasCancellation spares nearly every command the search for its cancellationResult.
+	hasCancellation bool
 	// tenantCounts divides count by tenant id.
 	tenantCounts map[uint64]int
 }
@@ -50,6 +54,7 @@ func (b *resultBucket) findSlot(id requestID, hash uint32) (index int, found *id
 
 // insert keeps, of two results of one id, that with the later keepUntilMs.
 func (b *resultBucket) insert(result identifiedResult, hash uint32) {
+	b.hasCancellation = b.hasCancellation || result.Status == wire.WriteStatus_WRITE_STATUS_CANCELED
 	index, existing := b.findSlot(result.id, hash)
 	if existing != nil {
 		if existing.keepUntilMs < result.keepUntilMs {

@@ -125,10 +125,10 @@ func (t *resultTable) find(id requestID, timeMs int64) (storedResult, bool) {
 	return storedResult{}, false
 }
 
-// hasResultUntil reports whether id has a result in the bucket of keepUntilMs. Unlike find, it probes only one.
-func (t *resultTable) hasResultUntil(id requestID, keepUntilMs int64) bool {
+// hasCancellation reports whether id has a cancellationResult in the bucket of keepUntilMs. Unlike find, it probes only one.
+func (t *resultTable) hasCancellation(id requestID, keepUntilMs int64) bool {
 	index, ok := t.findBucket(getBucketNumber(keepUntilMs))
-	if !ok {
+	if !ok || !t.buckets[index].hasCancellation {
 		return false
 	}
 	_, found := t.buckets[index].findSlot(id, t.hashID(id))
