@@ -2,18 +2,18 @@ package control
 
 import (
 	"math/rand/v2"
-	"time"
 
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/bootclock"
 )
 
-// The deadline of an admin attempt is in the monotonic time of the process that receives it. The root group's clock
+// The deadline of an admin attempt is in the uptime of the process that receives it. The root group's clock
 // would not do: it stops without a leader.
-var processID, processStartTime = rand.Uint64(), time.Now()
+var processID, processStartTime = rand.Uint64(), bootclock.Read()
 
 func getProcessTime() *wire.ProcessTime {
-	return &wire.ProcessTime{ProcessId: processID, UptimeMs: time.Since(processStartTime).Milliseconds()}
+	return &wire.ProcessTime{ProcessId: processID, UptimeMs: bootclock.GetElapsed(processStartTime).Milliseconds()}
 }
 
 // checkAdminDeadline refuses an attempt that its gateway has abandoned, because the names in it may since have

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/incarnation"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/bootclock"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
@@ -21,10 +22,10 @@ func (r *Router) WaitForTenants(ctx context.Context, current *clustermap.Map, ve
 	hasRejoined := func(group *wire.Group, response *wire.WatchTenantsResponse) bool {
 		return slices.Contains(response.RejoinedGroupIds, group.Id)
 	}
-	pendingGroupIDs, start := current.ListIndexGroups(), time.Now()
+	pendingGroupIDs, start := current.ListIndexGroups(), bootclock.Read()
 	for pending := range r.surveyTenants(ctx, current, request, hasVersion, hasRejoined) {
 		// After a pause of this process, a queued response may be from a node that has restarted since.
-		if time.Since(start) > maxWait {
+		if bootclock.GetElapsed(start) > maxWait {
 			break
 		}
 		pendingGroupIDs = slices.Clone(pending)

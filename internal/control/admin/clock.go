@@ -15,7 +15,10 @@ import (
 	"github.com/corvane/certkv/internal/control/root"
 )
 
-const confirmTimeTimeout = 3 * time.Second
+const (
+	confirmTimeTimeout = 3 * time.Second
+	dayMs              = 24 * 3_600_000
+)
 
 func confirmTime(c *call) (int, any, error) {
 	var request api.ConfirmTimeRequest
@@ -38,23 +41,30 @@ func confirmTime(c *call) (int, any, error) {
 // listClockProblems names each wrong clock once, and all pending steps together. stats is in the order of groupIDs.
 func (c *call) listClockProblems(groupIDs []uint32, stats []*wire.GetGroupStatsResponse) (problems []string) {
 	offsetsMs := map[uint32]int64{}
-	var pendingIDs []uint32
-	var earliest *wire.ClockReport
+	var pendingIDs, unconfirmedIDs []uint32
+	var earliest, unconfirmed *wire.ClockReport
 	for index, response := range stats {
 		report := response.GetClock()
 		for _, clock := range report.GetWrongClocks() {
 			offsetsMs[clock.NodeId] = clock.OffsetMs
 		}
-		if report.GetStepMs() != 0 {
+		if report.GetNeedsConfirmation() {
+			unconfirmedIDs, unconfirmed = append(unconfirmedIDs, groupIDs[index]), report
+		} else if report.GetStepMs() != 0 {
 			pendingIDs = append(pendingIDs, groupIDs[index])
 			if earliest == nil || report.RemainingMs < earliest.RemainingMs {
 				earliest = report
 			}
 		}
 	}
+	if unconfirmed != nil {
+		problems = append(problems, fmt.Sprintf("the time of groups %v stepped by %d days, through downtime or a change of clocks: "+
+			"keys that expire within the step get 503, and none is removed; correct the clocks, or if they are right, "+
+			"run `certkv group confirm-time TIME` with the time of an independent source", unconfirmedIDs, unconfirmed.StepMs/dayMs))
+	}
 	if earliest != nil {
 		problems = append(problems, fmt.Sprintf("the time of groups %v stepped by %s, through downtime or a change of clocks: "+
-			"keys that expire within the step may get 503 until it counts in %s, unless the gateways' clocks contradict it; correct the clocks, or if they are right, "+
+			"keys that expire within the step may get 503 until it is accepted in %s, unless the gateways' clocks contradict it; correct the clocks, or if they are right, "+
 			"wait or run `certkv group confirm-time`", pendingIDs, roundStep(earliest.StepMs), roundToSeconds(earliest.RemainingMs)))
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(offsetsMs)) {

@@ -11,9 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/index/store"
 )
 
 var clockSeedCount = flag.Uint64("clock-seed-count", 8, "seeds per fault class of TestExpiryFollowsTrueTime")
@@ -52,13 +54,13 @@ type modelReplica struct {
 }
 
 func (r modelReplica) ReadVoterClocks() map[uint32]int64 {
-	clocks := map[uint32]int64{}
+	timesMs := map[uint32]int64{}
 	for index, voter := range r.voters {
 		if !voter.isStopped {
-			clocks[uint32(index+1)] = r.runtime.now.Add(voter.offset).UnixMilli()
+			timesMs[uint32(index+1)] = r.runtime.now.Add(voter.offset).UnixMilli()
 		}
 	}
-	return clocks
+	return timesMs
 }
 
 func (r modelReplica) MedianTime() (lowerMs, upperMs int64, ok bool) {
@@ -70,10 +72,11 @@ func (r modelReplica) MedianTime() (lowerMs, upperMs int64, ok bool) {
 	return timesMs[(len(timesMs)-1)/2], timesMs[len(timesMs)/2], true
 }
 
-// modelKey expires at trueExpiryMs. After an outage it may last until reportedExpiryMs, if the time was disputed at its put.
+// modelKey expires at trueExpiryMs. If its TTL started at an uncertain time, reportedExpiryMs may be later, and the key
+// may be refused from earliestExpiryMs on.
 type modelKey struct {
-	name                           string
-	trueExpiryMs, reportedExpiryMs int64
+	name                                             string
+	trueExpiryMs, reportedExpiryMs, earliestExpiryMs int64
 }
 
 // clockModel drives firstGroup. The harness's clock is the true time.
@@ -89,6 +92,10 @@ type clockModel struct {
 	// drift is the sum of the voters' small steps, which the group follows. It widens the tolerance of the checks.
 	drift  time.Duration
 	events []string
+	// offsetAtStart is localOffset at the start of the leader's process.
+	offsetAtStart time.Duration
+	// suspendsLeader replaces each restart with a suspension of the machines, through which the term continues.
+	suspendsLeader bool
 }
 
 func chooseElement[T any](random *rand.Rand, elements []T) T {
@@ -97,7 +104,7 @@ func chooseElement[T any](random *rand.Rand, elements []T) T {
 
 func newClockModel(t *testing.T, seed uint64) *clockModel {
 	m := &clockModel{harness: newHarness(t), random: rand.New(rand.NewPCG(seed, 0))}
-	m.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2} })
+	m.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel3} })
 	m.gateways = make([]modelNode, chooseElement(m.random, []int{1, 1, 2, 3, 5}))
 	m.service.getGroup(firstGroup).replica = modelReplica{m.replicas[firstGroup], &m.voters}
 	m.replicas[secondGroup].status.IsServingLeader = false
@@ -111,9 +118,12 @@ func newClockModel(t *testing.T, seed uint64) *clockModel {
 }
 
 func (m *clockModel) recordEvent(format string, arguments ...any) {
-	clock := &m.service.getGroup(firstGroup).clock
-	m.events = append(m.events, fmt.Sprintf("%ds %s voters=%v gateways=%v is_synchronized=%t accepted={%v}",
-		m.getElapsedMs()/1000, fmt.Sprintf(format, arguments...), m.voters, m.gateways, clock.isSynchronized, clock.accepted))
+	m.events = append(m.events, fmt.Sprintf("%ds %s voters=%v gateways=%v accepted={%v}",
+		m.getElapsedMs()/1000, fmt.Sprintf(format, arguments...), m.voters, m.gateways, m.getAcceptedClock()))
+}
+
+func (m *clockModel) getAcceptedClock() *wire.AcceptedClock {
+	return m.service.getGroup(firstGroup).clock.leader.GetAcceptedClock()
 }
 
 func (m *clockModel) reportGatewayClocks() {
@@ -129,12 +139,12 @@ func (m *clockModel) checkRefusal(name string) {
 	require.True(m.t, m.refusalDeadline.IsZero() || m.runtime.now.Before(m.refusalDeadline), "at %ds, key=%s is refused", m.getElapsedMs()/1000, name)
 }
 
-func (m *clockModel) getToleranceMs() int64 { return maxClockErrorMs + m.drift.Abs().Milliseconds() }
+func (m *clockModel) getToleranceMs() int64 { return clocks.MaxErrorMs + m.drift.Abs().Milliseconds() }
 
 func (m *clockModel) checkLiveness(key modelKey, isLive bool) {
 	nowMs := m.runtime.now.UnixMilli()
 	if isLive {
-		require.Less(m.t, nowMs, max(key.trueExpiryMs, key.reportedExpiryMs)+m.getToleranceMs(), "at %ds, key=%s is live after its expiry", m.getElapsedMs()/1000, key.name)
+		require.Less(m.t, nowMs, key.trueExpiryMs+m.getToleranceMs(), "at %ds, key=%s is live after its expiry", m.getElapsedMs()/1000, key.name)
 	} else {
 		require.GreaterOrEqual(m.t, nowMs, key.trueExpiryMs-m.getToleranceMs(), "at %ds, key=%s is absent before its expiry", m.getElapsedMs()/1000, key.name)
 	}
@@ -156,7 +166,26 @@ func (m *clockModel) commitExpiry(name string, write *wire.Write) (modelKey, wir
 		require.Equal(m.t, committed, result.Status, "key=%s", name)
 		require.GreaterOrEqual(m.t, result.ExpiresAtMs, expiryMs-m.getToleranceMs(), "at %ds, key=%s got an early expires_at", m.getElapsedMs()/1000, name)
 	}
-	return modelKey{name, expiryMs, result.ExpiresAtMs}, result.Status
+	key := modelKey{name: name, trueExpiryMs: expiryMs, reportedExpiryMs: result.ExpiresAtMs}
+	if result.Status == committed {
+		heads, _, err := m.replicas[firstGroup].machine.ReadHeads([][]byte{write.Key}, false)
+		require.NoError(m.t, err)
+		key.earliestExpiryMs = store.ParseExpiry(heads[0]).EarliestExpiryMs
+	}
+	if key.earliestExpiryMs != 0 && key.reportedExpiryMs-key.earliestExpiryMs > m.getToleranceMs() {
+		m.checkRefusal(name) // Only a state that permits refusals may cause later ones.
+		require.False(m.t, m.areClocksCorrect(), "at %ds, key=%s got an earliest expiry", m.getElapsedMs()/1000, name)
+	}
+	return key, result.Status
+}
+
+func (m *clockModel) areClocksCorrect() bool {
+	return !slices.ContainsFunc(slices.Concat(m.voters[:], m.gateways), func(node modelNode) bool { return node.offset != 0 })
+}
+
+func (m *clockModel) mayBeUndecided(key modelKey) bool {
+	nowMs := m.runtime.now.UnixMilli()
+	return nowMs >= key.trueExpiryMs && key.reportedExpiryMs != key.trueExpiryMs || store.IsExpired(key.earliestExpiryMs, nowMs+m.getToleranceMs())
 }
 
 // sendRequests reads every key, renews one and puts one.
@@ -164,7 +193,7 @@ func (m *clockModel) sendRequests() {
 	m.keys = slices.DeleteFunc(m.keys, func(key modelKey) bool {
 		response := m.startLookup(firstGroup, key.name).waitForResponse()
 		if len(response.UnownedIndexes) > 0 {
-			if m.runtime.now.UnixMilli() < key.trueExpiryMs || key.reportedExpiryMs == key.trueExpiryMs {
+			if !m.mayBeUndecided(key) {
 				m.checkRefusal(key.name)
 			}
 			return false
@@ -176,7 +205,7 @@ func (m *clockModel) sendRequests() {
 		key := &m.keys[m.random.IntN(len(m.keys))]
 		renewal := m.newDelete(key.name)
 		renewal.IsRenewal, renewal.Condition = true, &wire.Condition{MustExist: true}
-		if key.reportedExpiryMs == key.trueExpiryMs {
+		if key.reportedExpiryMs == key.trueExpiryMs && key.earliestExpiryMs == 0 {
 			if renewed, status := m.commitExpiry(key.name, renewal); status != notOwned {
 				if m.checkLiveness(*key, status == committed); status == committed {
 					*key = renewed
@@ -223,7 +252,7 @@ func (m *clockModel) changeClocks(isLeaderless bool) {
 	if m.class == wrongVoters || m.class == wrongGateways {
 		m.voters[2].isStopped = m.random.IntN(4) == 0
 	}
-	m.service.clockOrigin.unixMs -= (m.voters[0].offset - previousLeaderOffset).Milliseconds()
+	m.localOffset += m.voters[0].offset - previousLeaderOffset
 
 	wrongCount := (len(m.gateways) - 1) / 2
 	if m.class == wrongGateways || m.class == observedGatewayErrors && !isLeaderless {
@@ -245,19 +274,25 @@ func (m *clockModel) replaceLeader() {
 	outage, isRestart := chooseElement(m.random, modelOutages), m.random.IntN(2) == 0
 	m.recordEvent("outage=%s is_restart=%t", outage, isRestart)
 	isDowntime := outage > time.Minute || m.runtime.now.Before(m.refusalDeadline)
+	isSuspension := m.suspendsLeader && isRestart && outage > 0
 	m.replicas[firstGroup].status.IsServingLeader = false
 	m.advanceClock(outage)
 	if m.random.IntN(2) == 0 {
 		m.changeClocks(true)
 	}
-	if isRestart {
-		m.service.clockOrigin = newClockOrigin(m.runtime.now)
-		clear(m.service.gatewayClocks.byNodeID)
-	} else {
+	switch {
+	case isSuspension:
+		m.stoppedTime, m.suspendedTime = m.stoppedTime+outage, m.suspendedTime+outage
+	case isRestart:
+		m.restartNodeClocks()
+		m.offsetAtStart = m.localOffset
+	default:
 		m.reportGatewayClocks()
 	}
 	m.replicas[firstGroup].status.IsServingLeader = true
-	m.startTerm(firstGroup)
+	if !isSuspension {
+		m.startTerm(firstGroup)
+	}
 	m.service.getGroup(firstGroup).maintainer.task.Schedule(0)
 	m.advanceClock(0)
 
@@ -269,7 +304,7 @@ func (m *clockModel) replaceLeader() {
 	if m.refusalDeadline = deadline; isDowntime && m.class == observedGatewayErrors {
 		m.refusalDeadline = time.Time{}
 	} else if isDowntime && !deadline.IsZero() {
-		m.refusalDeadline = m.runtime.now.Add(downtimeDelayMs*time.Millisecond + 2*maintenanceInterval)
+		m.refusalDeadline = m.runtime.now.Add(clocks.DowntimeDelayMs*time.Millisecond + 2*maintenanceInterval)
 	}
 }
 
@@ -279,7 +314,7 @@ func (m *clockModel) runPhase(class clockFaultClass) {
 	if class == wrongGatewayMinority || class == observedGatewayErrors {
 		m.refusalDeadline = m.runtime.now
 	}
-	m.service.clockOrigin = newClockOrigin(m.runtime.now) // After a local step, downtime counts later.
+	m.localOffset = m.offsetAtStart // After a local step, downtime is accepted later.
 	m.recordEvent("class=%s", class)
 	m.runFor(2 * gatewayReportInterval)
 	for range 6 {
@@ -295,13 +330,13 @@ func (m *clockModel) runPhase(class clockFaultClass) {
 
 // correctClocks requires the refusals to end.
 func (m *clockModel) correctClocks() {
-	m.service.clockOrigin.unixMs += m.voters[0].offset.Milliseconds()
+	m.localOffset -= m.voters[0].offset
 	clear(m.voters[:])
 	clear(m.gateways)
 	m.recordEvent("correction")
 	m.refusalDeadline = time.Time{}
 	for end := m.runtime.now.Add(stepDelay + gatewayReportInterval); m.runtime.now.Before(end); {
-		if m.runFor(gatewayReportInterval); m.service.getGroup(firstGroup).clock.accepted.PendingStep == nil {
+		if m.runFor(gatewayReportInterval); m.getAcceptedClock().PendingStep == nil {
 			break
 		}
 	}
@@ -322,8 +357,8 @@ func (m *clockModel) setSharedOffset(offset time.Duration, gatewayCount int) {
 func (m *clockModel) restartVoters(outage time.Duration) {
 	m.recordEvent("outage=%s is_restart=true", outage)
 	m.stopLeader(outage)
-	m.service.clockOrigin = newClockOrigin(m.runtime.now)
-	clear(m.service.gatewayClocks.byNodeID)
+	m.restartNodeClocks()
+	m.offsetAtStart = m.localOffset
 }
 
 // accumulateDrift moves the group's time 3 s from the right gateways. It returns how many gateways, a minority, share
@@ -369,6 +404,10 @@ func TestExpiryFollowsTrueTime(t *testing.T) {
 		"wrong_voters_after_drift": func(m *clockModel) {
 			m.accumulateDrift()
 			m.runPhase(wrongVoters)
+		},
+		"suspensions": func(m *clockModel) {
+			m.suspendsLeader = true
+			m.runPhase(chooseElement(m.random, clockFaultClasses))
 		},
 	} {
 		for seed := range *clockSeedCount {

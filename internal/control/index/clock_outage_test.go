@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -24,7 +25,7 @@ func newHarnessWithGateway(t *testing.T, ttl, gatewayOffset time.Duration) *harn
 // restartWithOffset starts the control nodes after outage, with clocks that are ahead by offset.
 func (h *harness) restartWithOffset(outage, offset time.Duration) {
 	h.stopLeader(outage)
-	clear(h.service.gatewayClocks.byNodeID)
+	h.restartNodeClocks()
 	h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = offset, offset
 }
 
@@ -51,9 +52,9 @@ func TestClocksBehindHideNoOutageAndTheirCorrectionCountsAfterAnElection(t *test
 			h.stopLeader(time.Second)
 		}
 		h.advanceWithGateways(gatewayReportInterval, 0)
-		h.service.clockOrigin.unixMs += offset.Milliseconds()
+		h.localOffset -= offset
 		h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = 0, 0
-		h.advanceWithGateways(downtimeDelayMs*time.Millisecond+gatewayReportInterval, 0)
+		h.advanceWithGateways(clocks.DowntimeDelayMs*time.Millisecond+gatewayReportInterval, 0)
 		require.Nil(t, h.getHead(firstGroup, "key"))
 		require.Equal(t, &wire.ClockReport{}, h.getClockReport())
 	}
@@ -161,4 +162,141 @@ func TestMoveToleratesADelayedChunk(t *testing.T) {
 	move.sendStep(secondGroup, state.PhaseImporting, chunk)
 	move.finish()
 	require.NotNil(t, h.getHead(secondGroup, "key"))
+}
+
+func TestOnlyAnOperatorAcceptsAStepOfOverAWeek(t *testing.T) {
+	const offset = 8 * day
+	for _, isOutage := range []bool{true, false} {
+		for _, areClocksRight := range []bool{true, false} {
+			h := newHarnessWithGateway(t, day, 0)
+			if isOutage {
+				h.restartWithOffset(time.Second, offset)
+			}
+			h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = offset, offset
+			h.advanceWithGateways(2*stepDelay, offset)
+			h.requireUndecided("key")
+			require.True(t, h.getClockReport().NeedsConfirmation)
+			h.commitAll([]*wire.Write{h.newExpiringPut("new", time.Hour)})
+			require.NotNil(t, h.getHead(firstGroup, "new"))
+
+			if areClocksRight {
+				require.NoError(t, h.confirmTime(firstGroup, offset))
+				h.advanceWithGateways(gatewayReportInterval, offset)
+			} else {
+				h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = 0, 0
+				h.advanceWithGateways(2*gatewayReportInterval, 0)
+			}
+			require.Equal(t, areClocksRight, h.getHead(firstGroup, "key") == nil)
+			require.NotNil(t, h.getHead(firstGroup, "new"))
+			require.Equal(t, &wire.ClockReport{}, h.getClockReport())
+		}
+	}
+}
+
+// newHarnessWithUncertainTTL stores "uncertain" with a TTL of 30 s while the voters' clocks are an hour ahead, and
+// corrects them 10 s later.
+func newHarnessWithUncertainTTL(t *testing.T, featureLevel uint32) *harness {
+	h := newHarnessWithGateway(t, day, 0)
+	h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: featureLevel} })
+	h.restartWithOffset(time.Second, time.Hour)
+	h.advanceWithGateways(gatewayReportInterval, 0)
+	write := h.newExpiringPut("uncertain", 30*time.Second)
+	write.Metadata = []byte("[1]")
+	h.commitAll([]*wire.Write{write})
+	h.advanceWithGateways(gatewayReportInterval, 0)
+	require.NotNil(t, h.getHead(firstGroup, "uncertain"), "without an outage, elapsed time is exact")
+	h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = 0, 0
+	h.advanceWithGateways(gatewayReportInterval, 0)
+	return h
+}
+
+func (h *harness) startListFrom(groupID uint32, name string) *future[wire.ListKeysResponse] {
+	return startCall(h, h.service.ListKeys, &wire.ListKeysRequest{GroupId: groupID, Start: makeKey(name), End: makeKey("z"), Limit: 1})
+}
+
+func TestUncertainTTLIsNotServedAfterAnOutage(t *testing.T) {
+	h := newHarnessWithUncertainTTL(t, release.FeatureLevel3)
+	h.stopLeader(10 * time.Second)
+	h.advanceWithGateways(gatewayReportInterval, 0)
+	head := h.getHead(firstGroup, "uncertain")
+	entry, _ := wire.UnpackListEntry(nil, h.startListFrom(firstGroup, "uncertain").waitForResponse().Entries)
+	require.Equal(t, []any{head.Metadata, head.ElapsedExpiryMs}, []any{entry.GetMetadata(), entry.GetElapsedExpiryMs()})
+
+	h.advanceWithGateways(2*gatewayReportInterval, 0)
+	h.requireUndecided("uncertain")
+	require.ErrorContains(t, h.startListFrom(firstGroup, "uncertain").waitForError(), "cannot tell yet")
+	replacement := h.newPut("uncertain", "new")
+	replacement.Condition = &wire.Condition{MustExist: true}
+	h.requireStatus(notOwned, firstGroup, replacement)
+	h.advanceWithGateways(3*gatewayReportInterval, 0)
+	require.Nil(t, h.getHead(firstGroup, "uncertain"))
+}
+
+func TestMoveKeepsTheEarliestExpiryButNotTheOutageCount(t *testing.T) {
+	h := newHarnessWithUncertainTTL(t, release.FeatureLevel3)
+	before := h.getHead(firstGroup, "uncertain")
+	require.NotZero(t, before.OutageCount)
+	h.beginMove(1, firstGroup, secondGroup, "a", "z").finish()
+	after := h.getHead(secondGroup, "uncertain")
+	require.Equal(t, before.EarliestExpiryMs, after.EarliestExpiryMs)
+	require.Zero(t, after.OutageCount)
+}
+
+func TestEarliestExpiryNeedsFeatureLevel3(t *testing.T) {
+	h := newHarnessWithUncertainTTL(t, release.FeatureLevel2)
+	require.Zero(t, h.getHead(firstGroup, "uncertain").EarliestExpiryMs)
+	require.Zero(t, h.replicas[firstGroup].machine.GetSummary().AcceptedClock.OutageCount)
+}
+
+// pauseMachine stops the leader's monotonic clock for duration.
+func (h *harness) pauseMachine(duration time.Duration) {
+	h.runtime.now, h.stoppedTime = h.runtime.now.Add(duration), h.stoppedTime+duration
+}
+
+func TestSuspensionIsDowntime(t *testing.T) {
+	h := newHarnessWithGateway(t, 80*time.Second, 0)
+	h.pauseMachine(90 * time.Second)
+	h.suspendedTime = h.stoppedTime
+	h.requireUndecided("key")
+	h.advanceWithGateways(gatewayReportInterval, 0)
+	require.Empty(t, h.getClockReport().WrongClocks)
+	h.advanceWithGateways(clocks.DowntimeDelayMs*time.Millisecond, 0)
+	require.Nil(t, h.getHead(firstGroup, "key"))
+}
+
+func TestSamplesFromBeforeALocalStepRefuteNoStep(t *testing.T) {
+	for _, isPause := range []bool{true, false} {
+		h := newHarnessWithGateway(t, 80*time.Second, 0)
+		if isPause {
+			h.pauseMachine(90 * time.Second)
+		} else {
+			h.localOffset, h.replicas[firstGroup].clockOffset = 90*time.Second, 90*time.Second
+		}
+		h.requireUndecided("key")
+		h.advanceWithGateways(gatewayReportInterval, 0)
+		if isPause {
+			h.requireUndecided("key")
+		} else {
+			require.NotNil(t, h.getHead(firstGroup, "key"))
+		}
+	}
+}
+
+func TestGatewaysShowAPauseThatNoClockOfTheVotersShows(t *testing.T) {
+	const duration = 90 * time.Second
+	h := newHarnessWithGateway(t, 80*time.Second, 0)
+	steadySince := h.runtime.now
+	for index := range uint32(2) {
+		h.reportGatewayClock(index, 0, steadySince)
+	}
+	h.pauseMachine(duration)
+	replica := h.replicas[firstGroup]
+	h.localOffset, replica.clockOffset, replica.minorityClockOffset = -duration, -duration, -duration
+	h.reportGatewayClock(0, 0, steadySince) // The other gateway has stopped.
+	h.requireUndecided("key")
+	require.Equal(t, -duration.Milliseconds(), h.getClockReport().StepMs)
+
+	h.localOffset, replica.clockOffset, replica.minorityClockOffset = 0, 0, 0
+	h.advanceWithGateways(clocks.DowntimeDelayMs*time.Millisecond+gatewayReportInterval, 0)
+	require.Nil(t, h.getHead(firstGroup, "key"))
 }

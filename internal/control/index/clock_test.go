@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
@@ -15,7 +16,7 @@ import (
 
 const (
 	day       = 24 * time.Hour
-	stepDelay = stepDelayMs * time.Millisecond
+	stepDelay = clocks.StepDelayMs * time.Millisecond
 )
 
 // setClocks offsets most of the group's clocks, and lets its leader's maintenance run.
@@ -96,7 +97,7 @@ func TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt(t *testing.T) {
 func TestSpreadWithinTheSkewLimitIsNoDispute(t *testing.T) {
 	h := newHarness(t)
 	h.commitAll([]*wire.Write{h.newExpiringPut("short", 2*time.Second)})
-	h.replicas[firstGroup].clockSpread = state.MaxClockSkewMs * time.Millisecond
+	h.replicas[firstGroup].clockSpread = clocks.MaxSkewMs * time.Millisecond
 	h.advanceClock(2*time.Second - time.Millisecond)
 	require.NotNil(t, h.getHead(firstGroup, "short"))
 	h.advanceClock(time.Millisecond)
@@ -135,7 +136,7 @@ func TestStepCountsOnceItHasLastedAndEndsWithItsCorrection(t *testing.T) {
 	h.startTerm(firstGroup)
 	h.advanceClock(stepDelay/2 - 10*time.Second)
 	h.requireUndecided("before")
-	require.InDelta(t, day.Milliseconds(), h.getClockReport().StepMs, maxIdleMs)
+	require.InDelta(t, day.Milliseconds(), h.getClockReport().StepMs, clocks.MaxIdleMs)
 	h.advanceClock(20 * time.Second)
 	require.Nil(t, h.getHead(firstGroup, "before"))
 	h.commitAll([]*wire.Write{h.newExpiringPut("during", time.Minute)})
@@ -179,7 +180,7 @@ func TestDowntimeIsAcceptedSoonUnlessAVoterContradictsIt(t *testing.T) {
 		h.requireUndecided("before")
 		require.NotZero(t, h.getClockReport().StepMs)
 		h.commitAll([]*wire.Write{h.newExpiringPut("after", time.Hour)})
-		h.advanceClock(downtimeDelayMs * time.Millisecond)
+		h.advanceClock(clocks.DowntimeDelayMs * time.Millisecond)
 		require.Equal(t, isAccepted, h.getKeyCount(firstGroup) == 1, "minority_offset=%s", minorityOffset)
 		require.NotNil(t, h.getHead(firstGroup, "after"))
 	}
@@ -190,10 +191,10 @@ func TestJumpDuringAChangeOfLeaderIsNoDowntime(t *testing.T) {
 		h := newHarness(t)
 		h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
 		h.startTerm(firstGroup)
-		h.service.clockOrigin.unixMs -= localStep.Milliseconds()
+		h.localOffset = localStep
 		h.replicas[firstGroup].minorityClockOffset = day
 		h.setClocks(firstGroup, day)
-		h.advanceClock(2 * downtimeDelayMs * time.Millisecond)
+		h.advanceClock(2 * clocks.DowntimeDelayMs * time.Millisecond)
 		h.requireUndecided("key")
 		h.setClocks(firstGroup, 0)
 		require.NotNil(t, h.getHead(firstGroup, "key"))

@@ -12,7 +12,7 @@ func (s *Service) GetGroupTime(request *wire.GetGroupTimeRequest, reply func(*wi
 
 // ReportClock serves wire.ReportClock.
 func (s *Service) ReportClock(sample *wire.GatewayClock, reply func(*wire.Empty, error)) {
-	s.gatewayClocks.recordSample(sample, s.options.Runtime.Now())
+	s.clocks.RecordGatewaySample(sample, s.options.ReadLocalClocks())
 	reply(&wire.Empty{}, nil)
 }
 
@@ -53,7 +53,7 @@ func (g *group) buildCommitResponse(outcomes []state.Outcome) *wire.CommitRespon
 		clock.NowMs = g.machine.GetSummary().TimeMs
 	}
 	response.TimeMs, response.ElapsedMs = clock.NowMs, g.getReportedElapsedMs(clock)
-	if clock.IsDisputed() && g.hasPendingDowntime() {
+	if clock.IsUncertain() && g.hasPendingDowntime() {
 		response.LatestTimeMs = clock.LatestMs
 	}
 	if len(outcomes) > 0 {

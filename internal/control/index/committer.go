@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -54,7 +55,7 @@ func newCommitter(g *group) *committer {
 }
 
 // advanceTime commits the current time, and lowers clock.NowMs to group time if the clocks went back meanwhile.
-func (c *committer) advanceTime(clock *state.ClockReading, done func(error)) {
+func (c *committer) advanceTime(clock *clocks.Reading, done func(error)) {
 	c.enqueue(&pendingCommit{byteCount: requestOverhead, done: func(_ []state.Outcome, err error) {
 		clock.NowMs = min(clock.NowMs, c.group.machine.GetSummary().TimeMs)
 		done(err)

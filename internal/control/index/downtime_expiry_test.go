@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -36,7 +37,7 @@ func TestExpiryWithinDowntimeIsNeverAccepted(t *testing.T) {
 			h.requireStatus(expected, firstGroup, write)
 		}
 		h.requireStatus(committed, firstGroup, h.newAbsolutePut("future", day+time.Millisecond))
-		h.advanceClock(downtimeDelayMs * time.Millisecond)
+		h.advanceClock(clocks.DowntimeDelayMs * time.Millisecond)
 	}
 	require.Equal(t, live, h.getHead(firstGroup, "live"))
 }

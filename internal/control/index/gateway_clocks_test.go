@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -49,9 +50,9 @@ func TestOnlyAGatewayThatRanThroughTheOutageMayLengthenIt(t *testing.T) {
 func TestDowntimeCountsWhenAGatewayThatIsBehindReportsFirst(t *testing.T) {
 	h := newHarnessWithGateway(t, 59*time.Minute, 0)
 	h.restartWithOffset(time.Hour, 0)
-	h.advanceClock(2 * downtimeDelayMs * time.Millisecond)
+	h.advanceClock(2 * clocks.DowntimeDelayMs * time.Millisecond)
 	h.advanceWithGateways(gatewayReportInterval, -5*time.Minute)
-	h.advanceWithGateways(2*downtimeDelayMs*time.Millisecond, -5*time.Minute, 0)
+	h.advanceWithGateways(2*clocks.DowntimeDelayMs*time.Millisecond, -5*time.Minute, 0)
 	require.Nil(t, h.getHead(firstGroup, "key"))
 	require.Equal(t, &wire.ClockReport{}, h.getClockReport())
 }
@@ -66,7 +67,6 @@ func TestGatewayClockThatWasWrongConfirmsNoStepBeforeTheOthersReport(t *testing.
 				next.Nodes[firstGatewayID+1] = &wire.Node{Id: firstGatewayID + 1, Role: wire.Role_ROLE_GATEWAY, State: wire.NodeState_NODE_STATE_UP}
 			})
 			h.restartWithOffset(time.Second, step)
-			h.service.clockOrigin = newClockOrigin(h.runtime.now)
 			h.advanceWithGateways(gatewayReportInterval, gatewayOffset)
 			if doesOtherReport {
 				h.advanceWithGateways(2*gatewayReportInterval, gatewayOffset, 0)
@@ -102,7 +102,7 @@ func TestGatewayClockThatWasWrongBlocksNoDowntime(t *testing.T) {
 	const offset = -50 * time.Second
 	h := newHarnessWithGateway(t, time.Minute, offset)
 	h.restartWithOffset(70*time.Second, 0)
-	h.advanceWithGateways(2*downtimeDelayMs*time.Millisecond, offset, 0)
+	h.advanceWithGateways(2*clocks.DowntimeDelayMs*time.Millisecond, offset, 0)
 	require.Equal(t, &wire.ClockReport{}, h.getClockReport())
 	require.Nil(t, h.getHead(firstGroup, "key"))
 }

@@ -34,7 +34,7 @@ type group struct {
 	replica    replica
 	committer  *committer
 	maintainer *maintainer
-	clock      leaderClock
+	clock      *groupClock
 	load       loadSampler
 	sample     keySample
 	witnessed  *witnessedCommits
@@ -42,7 +42,7 @@ type group struct {
 
 func newGroup(service *Service, id uint32) *group {
 	g := &group{id: id, service: service, machine: state.NewMachine(service.options.CacheBytes, service.metrics.applyReads)}
-	g.witnessed = newWitnessedCommits()
+	g.witnessed, g.clock = newWitnessedCommits(), newGroupClock(g)
 	g.committer, g.maintainer = newCommitter(g), newMaintainer(g)
 	return g
 }

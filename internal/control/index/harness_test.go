@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/receipt"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -184,6 +185,8 @@ type harness struct {
 	replicas     map[uint32]*testReplica
 	signers      map[uint32]*receipt.Signer
 	requestCount uint64
+	// The node's wall clock is localOffset ahead of runtime.now, and its monotonic clock stoppedTime behind.
+	localOffset, stoppedTime, suspendedTime time.Duration
 }
 
 func newHarness(t testingT) *harness {
@@ -203,6 +206,7 @@ func newHarnessWithStores(t testingT, stores ...*consensus.Store) *harness {
 	h.maps.Publish(first)
 	h.service = NewService(Options{
 		Maps: h.maps, Verifier: receipt.NewVerifier([]byte(masterKey)), Runtime: h.runtime, CoreCount: 1, Logger: slog.New(slog.DiscardHandler),
+		ReadLocalClocks: h.readLocalClocks,
 	})
 	t.Cleanup(h.service.Close)
 	for index, database := range stores {
@@ -220,6 +224,18 @@ func newHarnessWithStores(t testingT, stores ...*consensus.Store) *harness {
 	}
 	h.runUntilIdle()
 	return h
+}
+
+func (h *harness) readLocalClocks() clocks.Local {
+	return clocks.Local{Now: h.runtime.now.Add(-h.stoppedTime), UnixMs: h.runtime.now.Add(h.localOffset).UnixMilli(), Suspended: h.suspendedTime}
+}
+
+// restartNodeClocks drops what the process knows of its own and the gateways' clocks.
+func (h *harness) restartNodeClocks() {
+	h.service.clocks = clocks.NewNode(h.readLocalClocks())
+	for _, g := range *h.service.groups.Load() {
+		g.clock = newGroupClock(g)
+	}
 }
 
 func (h *harness) runUntilIdle() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -24,7 +25,7 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 	}
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
 	g, status, err := s.getVerifiedGroup(request.GroupId)
-	var clock state.ClockReading
+	var clock clocks.Reading
 	if err == nil {
 		clock, err = g.readClock()
 	}
@@ -74,6 +75,7 @@ func (l *list) scanRest(err error) {
 		l.reply(nil, err) // The page would claim to cover keys that it has not read.
 	case l.page.IsComplete:
 		g.load.recordList(l.page.Response.Entries, l.page.KeyCount)
+		l.page.Response.ElapsedMs = g.getReportedElapsedMs(l.page.Clock)
 		l.reply(&l.page.Response, nil)
 	default:
 		tenantID := store.GetTenantID(slices.Concat(l.request.Start, make([]byte, wire.TenantIDSize))) // Start may be shorter.

@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -64,7 +65,7 @@ type lookup struct {
 	keys     [][]byte
 	reply    func(*wire.LookupResponse, error)
 	response wire.LookupResponse
-	clock    state.ClockReading
+	clock    clocks.Reading
 	// hasDueKey reports a head that has expired by clock.NowMs, but not by its state's group time.
 	hasDueKey bool
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -97,7 +98,7 @@ func (m *maintainer) proposeMovePhase(move *wire.MoveProgress, phase wire.MovePh
 	m.group.propose(&wire.IndexEntry{MoveStep: &wire.StepMoveRequest{Number: move.Number, Span: move.Span, Phase: phase}}, func(any, error) {})
 }
 
-func (m *maintainer) sweep(clock state.ClockReading) error {
+func (m *maintainer) sweep(clock clocks.Reading) error {
 	batch := state.SweepBatch{Cursors: m.cursors}
 	err := m.group.machine.ReadSnapshot(func(s *state.Snapshot) error {
 		isUndecided, err := s.HasUndecidedKey(clock)

@@ -61,14 +61,9 @@ func (g *group) checkSourceTime(timeMs int64) error {
 	if err != nil {
 		return err
 	}
-	differenceMs := timeMs - max(clock.NowMs, g.machine.GetSummary().TimeMs)
-	limitMs := int64(state.MaxImmediateStepMs)
-	// A group without a range accepts any step. The gateways distinguish that from the delay of a chunk.
-	if nearCount, farCount := g.service.gatewayClocks.countNear(g.service.options.Runtime.Now(), timeMs, max(differenceMs, -differenceMs)/2); nearCount > farCount {
-		limitMs = maxClockErrorMs
-	}
-	if !isWithin(differenceMs, limitMs) {
-		return rpc.Errorf(rpc.CodeInvalid, "the source's time differs from that of group %d by %d ms; the limit is %d", g.id, differenceMs, limitMs)
+	ownMs := max(clock.NowMs, g.machine.GetSummary().TimeMs)
+	if limitMs, ok := g.service.clocks.CheckMoveTime(timeMs, ownMs, g.service.options.ReadLocalClocks().Now); !ok {
+		return rpc.Errorf(rpc.CodeInvalid, "the source's time differs from that of group %d by %d ms; the limit is %d", g.id, timeMs-ownMs, limitMs)
 	}
 	return nil
 }

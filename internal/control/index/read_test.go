@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -143,7 +144,7 @@ func TestSweepRemovesExpiredHeadsAndThenLogsOnlyTheTime(t *testing.T) {
 	require.Equal(t, encodeReferences("later"), h.listReferences(firstGroup).References[0])
 	entryCount := len(h.replicas[firstGroup].log)
 	h.advanceClock(time.Minute)
-	require.Len(t, h.replicas[firstGroup].log, entryCount+60_000/maxIdleMs)
+	require.Len(t, h.replicas[firstGroup].log, entryCount+60_000/clocks.MaxIdleMs)
 }
 
 func TestListIsInByteOrder(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
@@ -19,6 +20,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/platform/bootclock"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -41,6 +43,8 @@ type Options struct {
 	Runtime    consensus.Runtime
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// ReadLocalClocks has the monotonic time of Runtime. The default also takes the wall clock from there.
+	ReadLocalClocks func() clocks.Local
 	// IsHistoryVerified reports whether the node is known not to run on the disks of an older control layer.
 	IsHistoryVerified func() bool
 	// RecordCommit saves position outside the control nodes without blocking, and then calls done.
@@ -60,11 +64,10 @@ type Options struct {
 
 // Service serves the index groups of one control node.
 type Service struct {
-	clockOrigin   clockOrigin
-	gatewayClocks gatewayClocks
-	values        *valueCache
-	options       Options
-	metrics       *metrics
+	clocks  *clocks.Node
+	values  *valueCache
+	options Options
+	metrics *metrics
 	// Separate pools keep slow requests from delaying fast ones.
 	lookupWorkers, commitWorkers, listWorkers, standbyWorkers, scanWorkers *workerPool
 	standbyThrottle                                                        *pace.Throttle
@@ -80,12 +83,15 @@ func NewService(options Options) *Service {
 	if options.Runtime == nil {
 		options.Runtime = consensus.SystemRuntime{}
 	}
+	if options.ReadLocalClocks == nil {
+		options.ReadLocalClocks = func() clocks.Local { return bootclock.ReadAt(options.Runtime.Now()) }
+	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	options.CoreCount = cmp.Or(options.CoreCount, runtime.GOMAXPROCS(0))
 	readWorkerCount := max(minReadWorkerCount, options.CoreCount)
 	service := &Service{
-		values: newValueCache(options.CacheBytes), clockOrigin: newClockOrigin(options.Runtime.Now()),
+		values: newValueCache(options.CacheBytes), clocks: clocks.NewNode(options.ReadLocalClocks()),
 		options: options, metrics: newMetrics(options.Registerer),
 		lookupWorkers:   newWorkerPool(options.Runtime, "index lookup", lookupWorkerFactor*readWorkerCount, false),
 		commitWorkers:   newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
@@ -96,7 +102,6 @@ func NewService(options Options) *Service {
 		scanWorkers:     newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
 		sharedLists:     newSharedLists(options.Runtime),
 	}
-	service.gatewayClocks.byNodeID = map[uint32]gatewaySample{}
 	service.groups.Store(&map[uint32]*group{})
 	return service
 }

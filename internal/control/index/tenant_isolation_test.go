@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -73,7 +74,7 @@ func TestSearchByHashPassesKeysThatAwaitTheSweeper(t *testing.T) {
 	require.Equal(t, h.getHead(firstGroup, "live"), decodeHead(t, call(h, h.service.ListKeys, request).MatchingHead))
 
 	g := h.service.getGroup(firstGroup)
-	search := &list{group: g, request: request, page: state.NewListPage(request, state.ClockReading{})}
+	search := &list{group: g, request: request, page: state.NewListPage(request, clocks.Reading{})}
 	duringRename := startCall(h, func(_ *wire.ListKeysRequest, reply func(*wire.ListKeysResponse, error)) { search.reply = reply }, request)
 	require.NoError(t, search.scan())
 	h.commitAll([]*wire.Write{h.newPut("earlier", "value"), h.newDelete("live")})

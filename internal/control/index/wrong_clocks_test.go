@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -35,7 +36,7 @@ func TestWrongClocksAtAStartDoNotCountWhileGatewaysContradictThem(t *testing.T) 
 		h.advanceClock(2 * gatewayReportInterval)
 		h.advanceWithGateways(stepDelay, 0, day)
 		h.requireUndecided("key")
-		h.advanceClock(gatewayClockLifetime - gatewayReportInterval)
+		h.advanceClock(clocks.GatewaySampleLifetime - gatewayReportInterval)
 	}
 	h.setClocks(firstGroup, 0)
 	h.advanceWithGateways(gatewayReportInterval, 0, day)
@@ -48,7 +49,7 @@ func TestDowntimeCountsUnlessHalfOfTheGatewaysContradictIt(t *testing.T) {
 		h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
 		h.startTerm(firstGroup)
 		h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = day, day
-		h.advanceWithGateways(downtimeDelayMs*time.Millisecond+gatewayReportInterval, offsets...)
+		h.advanceWithGateways(clocks.DowntimeDelayMs*time.Millisecond+gatewayReportInterval, offsets...)
 		require.Zero(t, h.getKeyCount(firstGroup), "offsets=%v", offsets)
 	}
 }
@@ -59,7 +60,7 @@ func TestContradictionLastsUntilAGatewayWithdrawsIt(t *testing.T) {
 	h.replicas[firstGroup].clockOffset = day
 	h.advanceWithGateways(2*stepDelay, 0)
 	require.NotNil(t, h.getHead(firstGroup, "key"))
-	h.advanceClock(gatewayClockLifetime + stepDelay)
+	h.advanceClock(clocks.GatewaySampleLifetime + stepDelay)
 	h.startTerm(firstGroup)
 	h.advanceClock(stepDelay)
 	h.requireUndecided("key")
@@ -96,7 +97,7 @@ func TestSmallStepsDoNotAddUp(t *testing.T) {
 			h.setClocks(firstGroup, time.Duration(count+1)*step)
 		}
 		h.startTerm(firstGroup)
-		h.advanceClock(expiryTime.Sub(h.runtime.now) - maxJitterMs*time.Millisecond)
+		h.advanceClock(expiryTime.Sub(h.runtime.now) - clocks.MaxJitterMs*time.Millisecond)
 		h.requireUndecided("key")
 		h.replicas[firstGroup].clockOffset = 0
 		require.NotNil(t, h.getHead(firstGroup, "key"), "step=%s", step)
@@ -115,10 +116,10 @@ func TestCorrectionAtBootDoesNotDelayTheAcceptanceOfDowntime(t *testing.T) {
 	h := newHarness(t)
 	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
 	h.startTerm(firstGroup)
-	h.service.clockOrigin.unixMs -= 20_000
+	h.localOffset = 20 * time.Second
 	h.replicas[firstGroup].minorityClockOffset = day
 	h.setClocks(firstGroup, day)
-	h.advanceClock(downtimeDelayMs * time.Millisecond)
+	h.advanceClock(clocks.DowntimeDelayMs * time.Millisecond)
 	require.Zero(t, h.getKeyCount(firstGroup))
 }
 
@@ -172,7 +173,7 @@ func TestSmallPendingJumpDoesNotDelayTheAcceptanceOfDowntime(t *testing.T) {
 	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Minute)})
 	h.setClocks(firstGroup, 2*time.Second)
 	h.stopLeader(time.Hour)
-	h.advanceClock(downtimeDelayMs*time.Millisecond + 2*maintenanceInterval)
+	h.advanceClock(clocks.DowntimeDelayMs*time.Millisecond + 2*maintenanceInterval)
 	require.Zero(t, h.getKeyCount(firstGroup))
 }
 
@@ -196,7 +197,7 @@ func TestJumpDoesNotCountWhileOnlyHalfOfTheClocksShowIt(t *testing.T) {
 	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
 	h.setClocks(firstGroup, day)
 	h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].clockSpread = 0, day
-	for range 2 * stepDelayMs / 1000 {
+	for range 2 * clocks.StepDelayMs / 1000 {
 		h.advanceClock(time.Second)
 		h.requireUndecided("key")
 	}
@@ -206,7 +207,7 @@ func TestSmallStepCountsSoonUnlessGatewaysContradictIt(t *testing.T) {
 	for gatewayOffset, expectedStepMs := range map[time.Duration]int64{0: 4000, 4 * time.Second: 0} {
 		h := newHarness(t)
 		h.replicas[firstGroup].clockOffset = 4 * time.Second
-		h.advanceWithGateways(downtimeDelayMs*time.Millisecond+gatewayReportInterval, gatewayOffset)
+		h.advanceWithGateways(clocks.DowntimeDelayMs*time.Millisecond+gatewayReportInterval, gatewayOffset)
 		require.Equal(t, expectedStepMs, h.getClockReport().StepMs)
 	}
 }
@@ -224,7 +225,7 @@ func TestCorrectionDuringAnOutageEndsAPendingJump(t *testing.T) {
 			h.stopLeader(actualOutage)
 			h.advanceWithGateways(gatewayReportInterval, 0)
 			h.startTerm(firstGroup)
-			h.advanceWithGateways(downtimeDelayMs*time.Millisecond, 0)
+			h.advanceWithGateways(clocks.DowntimeDelayMs*time.Millisecond, 0)
 			require.Equal(t, expectedStepMs, h.getClockReport().StepMs, "step=%s isCorrected=%t", step, isCorrected)
 		}
 	}

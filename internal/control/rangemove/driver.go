@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index"
-	"github.com/corvane/certkv/internal/control/index/state"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 	frozenTimeout = time.Second
 
 	// The target cannot tell a delayed chunk from one with a wrong time, and refuses both. So such a chunk is exported again.
-	minStaleChunkAge   = state.MaxImmediateStepMs * time.Millisecond / 2
+	minStaleChunkAge   = clocks.MaxImmediateStepMs * time.Millisecond / 2
 	maxStaleChunkCount = 3
 
 	// headChunkPause limits the copy to about 20,000 keys a second, which throttled compactions can absorb.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -25,7 +26,7 @@ func (m *Machine) applyTime(entry *wire.IndexEntry) error {
 		m.set([]byte{store.AcceptedClockPrefix}, encoded)
 	}
 	// The target compared its time with that of each chunk, and will take over the time of the release.
-	isStep := isRewind || m.next.TimeMs-m.next.GetElapsedMs() > previousOffsetMs+MaxImmediateStepMs
+	isStep := isRewind || m.next.TimeMs-m.next.GetElapsedMs() > previousOffsetMs+clocks.MaxImmediateStepMs
 	if move := m.next.Ownership.Move; isStep && IsServingExports(move) {
 		return m.enterPhase(&wire.IndexEntry{MoveStep: &wire.StepMoveRequest{Phase: PhaseCanceled}}, move.CloneVT())
 	}
@@ -40,14 +41,16 @@ func (m *Machine) loadAcceptedClock(_, value []byte) error {
 // isWriteUndecided reports whether the result of mutation depends on which of the entry's times is true.
 func (m *Machine) isWriteUndecided(entry *wire.IndexEntry, mutation *wire.Mutation, previous store.HeadSummary) bool {
 	ttlMs, expiresAtMs := mutation.GetExpiry()
-	clock := ClockReading{m.next.TimeMs, entry.LatestTimeMs, entry.ElapsedMs}
+	clock := clocks.Reading{
+		NowMs: m.next.TimeMs, LatestMs: entry.LatestTimeMs, ElapsedMs: entry.ElapsedMs, OutageCount: m.next.AcceptedClock.GetOutageCount(),
+	}
 	// Only a leader at feature level 2 stamps such an entry.
-	if entry.LatestTimeMs >= UnboundedTimeMs && (ttlMs != 0 || expiresAtMs != 0) {
+	if entry.LatestTimeMs >= clocks.UnboundedTimeMs && (ttlMs != 0 || expiresAtMs != 0) {
 		return true
 	}
 	needsRewind := entry.LatestTimeMs != 0 && expiresAtMs > entry.TimeMs && expiresAtMs <= m.next.TimeMs
 	if !m.next.HasFeatureLevel(release.FeatureLevel2) {
-		return needsRewind || mutation.IsConditional() && clock.isUndecidedBeyond(previous.Expiry, MaxClockSkewMs)
+		return needsRewind || mutation.IsConditional() && clock.IsUndecidedBeyond(previous.Expiry, clocks.MaxSkewMs)
 	}
 	return needsRewind || mutation.IsConditional() && clock.IsUndecided(previous.Expiry) ||
 		clock.IsUndecided(store.Expiry{ExpiresAtMs: expiresAtMs}) && m.mustWaitForStep(previous)
@@ -62,7 +65,7 @@ func (m *Machine) mustWaitForStep(previous store.HeadSummary) bool {
 }
 
 // computeExpiry counts a TTL from the latest time that may be true, so that it cannot end early, and from elapsed
-// time, so that it also ends if the clocks were ahead.
+// time, so that it also ends if the clocks were ahead. The earliest time bounds it once elapsed time has missed an outage.
 func (m *Machine) computeExpiry(entry *wire.IndexEntry, mutation *wire.Mutation) store.Expiry {
 	ttlMs, expiresAtMs := mutation.GetExpiry()
 	if ttlMs == 0 {
@@ -71,6 +74,9 @@ func (m *Machine) computeExpiry(entry *wire.IndexEntry, mutation *wire.Mutation)
 	computed := store.Expiry{ExpiresAtMs: max(m.next.TimeMs, entry.LatestTimeMs) + ttlMs}
 	if entry.ElapsedMs != 0 {
 		computed.ElapsedExpiryMs = m.next.GetElapsedMs() + ttlMs
+	}
+	if entry.EarliestTimeMs != 0 && m.next.HasFeatureLevel(release.FeatureLevel3) {
+		computed.EarliestExpiryMs, computed.OutageCount = entry.EarliestTimeMs+ttlMs, m.next.AcceptedClock.GetOutageCount()
 	}
 	return computed
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/salvage"
@@ -87,7 +88,7 @@ func TestSearchByHashIgnoresStaleReference(t *testing.T) {
 	require.NoError(t, f.next.store.DB.Set(store.AppendReferenceKey(nil, stale[:], key), make([]byte, 4), pebble.NoSync))
 	for hash, isExpected := range map[body.Hash]bool{stale: false, current: true} {
 		require.NoError(t, f.ReadSnapshot(func(snapshot *Snapshot) error {
-			head, _, _, err := snapshot.FindLiveHead(&wire.ListKeysRequest{Hash: hash[:], End: []byte{0xff}}, ClockReading{})
+			head, _, _, err := snapshot.FindLiveHead(&wire.ListKeysRequest{Hash: hash[:], End: []byte{0xff}}, clocks.Reading{})
 			require.Equal(t, isExpected, head != nil, "hash %s", hash)
 			return err
 		}))

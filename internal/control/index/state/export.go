@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -30,7 +31,7 @@ func (s *Snapshot) getExportedMove(number uint64) (*wire.MoveProgress, error) {
 
 // ExportChunk continues a scan of the span's heads, then of the stored results, and then of the change
 // log. Every write since the move began is in the change log, so the chunks need not share a snapshot.
-func (s *Snapshot) ExportChunk(request *wire.ExportMoveRequest, nodeID uint32, clock ClockReading) (*wire.MoveChunk, error) {
+func (s *Snapshot) ExportChunk(request *wire.ExportMoveRequest, nodeID uint32, clock clocks.Reading) (*wire.MoveChunk, error) {
 	move, err := s.getExportedMove(request.Number)
 	if err != nil {
 		return nil, err

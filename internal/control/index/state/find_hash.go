@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -16,7 +17,7 @@ const maxCandidateCount = 256
 // FindLiveHead makes one step of a ListKeysRequest with a hash, up to nextStart. It reads no reference outside the request's
 // span, so its work does not depend on other tenants' keys. Without a match, only isExhaustive proves that no owned key
 // before nextStart is live.
-func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock ClockReading) (matchingHead, nextStart []byte, isExhaustive bool, err error) {
+func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock clocks.Reading) (matchingHead, nextStart []byte, isExhaustive bool, err error) {
 	if _, err := body.HashFromBytes(request.Hash); err != nil {
 		return nil, nil, false, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -19,7 +20,7 @@ func TestSearchByHashThatMayMissALiveKeyIsNotExhaustive(t *testing.T) {
 		write.Key, write.Head, write.DomainCount = wire.AppendIndexKey(nil, 1, fmt.Appendf(nil, "%03d", index)), head, 2
 		f.applyEntry(f.buildEntry(index+1, write))
 	}
-	requireMiss := func(groupTimeMs int64, clock ClockReading, isExpectedExhaustive bool) {
+	requireMiss := func(groupTimeMs int64, clock clocks.Reading, isExpectedExhaustive bool) {
 		t.Helper()
 		require.NoError(t, f.ReadSnapshot(func(snapshot *Snapshot) error {
 			snapshot.TimeMs = groupTimeMs
@@ -30,12 +31,12 @@ func TestSearchByHashThatMayMissALiveKeyIsNotExhaustive(t *testing.T) {
 		}))
 	}
 	putKey(0, &wire.LoggedWrite{TtlMs: 1000})
-	requireMiss(lateMs, ClockReading{}, true)
-	requireMiss(0, ClockReading{NowMs: lateMs}, false)
-	requireMiss(0, ClockReading{LatestMs: lateMs}, false)
+	requireMiss(lateMs, clocks.Reading{}, true)
+	requireMiss(0, clocks.Reading{NowMs: lateMs}, false)
+	requireMiss(0, clocks.Reading{LatestMs: lateMs}, false)
 	for index := 1; index < maxCandidateCount; index++ {
 		putKey(index, &wire.LoggedWrite{TtlMs: 1000})
 	}
 	putKey(maxCandidateCount, &wire.LoggedWrite{})
-	requireMiss(lateMs, ClockReading{}, false)
+	requireMiss(lateMs, clocks.Reading{}, false)
 }

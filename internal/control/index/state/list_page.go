@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -29,7 +30,7 @@ var ErrKeyIsDue = errors.New("a key has expired by the median clock, but not by 
 type ListPage struct {
 	// Response.NextStart is the position of the page.
 	Response   wire.ListKeysResponse
-	Clock      ClockReading
+	Clock      clocks.Reading
 	KeyCount   int
 	IsComplete bool
 
@@ -41,7 +42,7 @@ type ListPage struct {
 }
 
 // NewListPage returns an empty page. The caller may pass its Response.Entries to buffer.Put.
-func NewListPage(request *wire.ListKeysRequest, clock ClockReading) *ListPage {
+func NewListPage(request *wire.ListKeysRequest, clock clocks.Reading) *ListPage {
 	p := &ListPage{request: request, Clock: clock}
 	p.Response.NextStart = request.Start
 	return p
@@ -61,7 +62,8 @@ func (p *ListPage) findEnd(state *Summary) (statedEnd, end []byte) {
 // addEntry reports false if the page ends before entry, or has failed there.
 func (p *ListPage) addEntry(entry wire.ListEntry, timeMs int64) bool {
 	p.scanCount++
-	switch end := (store.Expiry{ExpiresAtMs: entry.GetExpiresAtMs(), ElapsedExpiryMs: entry.GetElapsedExpiryMs()}); {
+	end, entry := store.ParseListEntry(entry)
+	switch {
 	case p.scanCount <= MaxListScanCount && store.IsExpired(end.ExpiresAtMs, timeMs):
 		return true
 	case p.scanCount > MaxListScanCount || p.KeyCount >= int(p.request.Limit) || len(p.Response.Entries) >= maxListBytes:

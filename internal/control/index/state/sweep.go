@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -32,9 +33,9 @@ type SweepCursors struct {
 }
 
 // HasUndecidedKey reports whether a head expires between the two times of clock.
-func (s *Snapshot) HasUndecidedKey(clock ClockReading) (bool, error) {
+func (s *Snapshot) HasUndecidedKey(clock clocks.Reading) (bool, error) {
 	isFound := false
-	keys := store.Bounds{Lower: getExpiryEnd(store.ExpiryPrefix, clock.NowMs), Upper: getExpiryEnd(store.ExpiryPrefix, clock.LatestMs-clock.getToleranceMs())}
+	keys := store.Bounds{Lower: getExpiryEnd(store.ExpiryPrefix, clock.NowMs), Upper: getExpiryEnd(store.ExpiryPrefix, clock.LatestMs-clock.GetToleranceMs())}
 	err := s.scan(keys, func(_, _ []byte) bool {
 		isFound = true
 		return false
@@ -73,14 +74,14 @@ func (b *SweepBatch) addKeys(s *Snapshot, keys store.Bounds, cursor []byte, keyO
 }
 
 // AddExpiredKeys takes keys that are due by either time.
-func (b *SweepBatch) AddExpiredKeys(s *Snapshot, clock ClockReading) error {
+func (b *SweepBatch) AddExpiredKeys(s *Snapshot, clock clocks.Reading) error {
 	cursors := &b.Cursors
 	if cursors.appliedIndex < max(s.rescanIndex, s.restoredIndex) {
 		cursors.expiry, cursors.elapsedExpiry, cursors.pass = nil, nil, sweepPass{}
 	}
 	cursors.appliedIndex = s.AppliedIndex
 	hasSkipped, err := b.continuePass(s, max(clock.NowMs, s.TimeMs))
-	if !hasSkipped && len(b.Keys) == 0 && s.TimeMs > clock.NowMs+MaxClockSkewMs {
+	if !hasSkipped && len(b.Keys) == 0 && s.TimeMs > clock.NowMs+clocks.MaxSkewMs {
 		b.RewindFromMs = s.TimeMs
 	}
 	if err == nil && !b.HasMoreExpired {

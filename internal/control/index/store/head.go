@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // A stored head is an encoded wire.Head, so that a lookup returns it as it is. Its fields have a fixed
-// order that starts with those of its summary: version, expires_at_ms, elapsed_expiry_ms, attribute_bytes, hash and size.
+// order that starts with those of its summary: version, expires_at_ms, elapsed_expiry_ms, earliest_expiry_ms,
+// outage_count, attribute_bytes, hash and size.
 const (
 	versionTag        = 1 << 3
 	hashTag           = 2<<3 | 2
@@ -17,10 +19,12 @@ const (
 	expiresAtTag      = 6 << 3
 	elapsedExpiryTag  = 8 << 3
 	attributeBytesTag = 9 << 3
+	earliestExpiryTag = 14 << 3
+	outageCountTag    = 15 << 3
 )
 
-// Expiry is the end of a head's life in group time and in elapsed time. 0 stands for never.
-type Expiry struct{ ExpiresAtMs, ElapsedExpiryMs int64 }
+// Expiry is the part of a head that decides when it ends.
+type Expiry = clocks.Expiry
 
 // HeadSummary is the part of a head that conditions and secondary indexes depend on. The zero value
 // stands for an absent key.
@@ -56,17 +60,20 @@ func ParseExpiry(head []byte) Expiry {
 func consumeExpiry(data []byte) (parsed Expiry, rest []byte) {
 	expiresAtMs, rest := consumeVarintField(data, expiresAtTag)
 	elapsedExpiryMs, rest := consumeVarintField(rest, elapsedExpiryTag)
-	return Expiry{int64(expiresAtMs), int64(elapsedExpiryMs)}, rest
+	earliestExpiryMs, rest := consumeVarintField(rest, earliestExpiryTag)
+	parsed.OutageCount, rest = consumeVarintField(rest, outageCountTag)
+	parsed.ExpiresAtMs, parsed.ElapsedExpiryMs, parsed.EarliestExpiryMs = int64(expiresAtMs), int64(elapsedExpiryMs), int64(earliestExpiryMs)
+	return parsed, rest
 }
 
-// ShiftElapsedExpiry converts a stored head to the elapsed time of another group.
+// ShiftElapsedExpiry converts a stored head to the elapsed time of another group, which does not know the outages of this one.
 func ShiftElapsedExpiry(head []byte, shiftMs int64) []byte {
 	version, rest := consumeVarintField(head, versionTag)
 	parsed, rest := consumeExpiry(rest)
 	if parsed.ElapsedExpiryMs == 0 {
 		return head
 	}
-	parsed.ElapsedExpiryMs = max(1, parsed.ElapsedExpiryMs+shiftMs)
+	parsed.ElapsedExpiryMs, parsed.OutageCount = max(1, parsed.ElapsedExpiryMs+shiftMs), 0
 	return AppendHead(nil, version, parsed, rest)
 }
 
@@ -79,15 +86,21 @@ func consumeVarintField(data []byte, tag byte) (value uint64, rest []byte) {
 	return value, data[1+max(length, 0):]
 }
 
+// appendVarintField omits a value of 0.
+func appendVarintField(destination []byte, tag byte, value uint64) []byte {
+	if value == 0 {
+		return destination
+	}
+	return binary.AppendUvarint(append(destination, tag), value)
+}
+
 // AppendHead completes content, a result of AppendHeadContent.
 func AppendHead(destination []byte, version uint64, end Expiry, content []byte) []byte {
 	destination = binary.AppendUvarint(append(destination, versionTag), version)
-	if end.ExpiresAtMs != 0 {
-		destination = binary.AppendUvarint(append(destination, expiresAtTag), uint64(end.ExpiresAtMs))
-	}
-	if end.ElapsedExpiryMs != 0 {
-		destination = binary.AppendUvarint(append(destination, elapsedExpiryTag), uint64(end.ElapsedExpiryMs))
-	}
+	destination = appendVarintField(destination, expiresAtTag, uint64(end.ExpiresAtMs))
+	destination = appendVarintField(destination, elapsedExpiryTag, uint64(end.ElapsedExpiryMs))
+	destination = appendVarintField(destination, earliestExpiryTag, uint64(end.EarliestExpiryMs))
+	destination = appendVarintField(destination, outageCountTag, end.OutageCount)
 	return append(destination, content...)
 }
 
@@ -114,4 +127,4 @@ func GetHeadContent(head []byte) []byte {
 func (i HeadSummary) Exists() bool { return i.Version != 0 }
 
 // IsExpired takes expiresAtMs 0 for never.
-func IsExpired(expiresAtMs, timeMs int64) bool { return expiresAtMs != 0 && expiresAtMs <= timeMs }
+func IsExpired(expiresAtMs, timeMs int64) bool { return clocks.IsExpired(expiresAtMs, timeMs) }

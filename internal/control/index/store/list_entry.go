@@ -1,7 +1,9 @@
 package store
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -13,10 +15,14 @@ const (
 	contentTypeTag = 4<<3 | 2
 	metadataTag    = 5<<3 | 2
 	// No write has larger attributes, and a wire.ListEntry has room for these.
-	maxListedBytes = 32 << 10
+	maxListedBytes      = 32 << 10
+	uncertainExpirySize = 16
 )
 
 // AppendListEntry appends the wire.ListEntry of a stored head. It fails on a damaged head.
+//
+// Few heads have an earliest expiry, and a wire.ListEntry has no field for it. So their entries have a negated elapsed
+// expiry, and the missing fields after their metadata. ParseListEntry undoes that.
 func AppendListEntry(destination, key, head []byte) ([]byte, error) {
 	summary := ParseHeadSummary(head)
 	contentType, rest := consumeBytesField(head[summary.Length:], contentTypeTag)
@@ -25,10 +31,32 @@ func AppendListEntry(destination, key, head []byte) ([]byte, error) {
 	if !summary.Exists() || isTruncated || len(key) < MinKeySize || len(key)+len(contentType)+len(metadata) > maxListedBytes {
 		return destination, fmt.Errorf("the head of index key %.100q is malformed: %d bytes", key, len(head))
 	}
-	return wire.AppendListEntry(destination, key, &wire.ListedHead{
+	listed := wire.ListedHead{
 		Version: summary.Version, ExpiresAtMs: summary.ExpiresAtMs, ElapsedExpiryMs: summary.ElapsedExpiryMs,
 		Size: summary.Size, Hash: body.Hash(summary.Hash), ContentType: contentType, Metadata: metadata,
-	}), nil
+	}
+	if summary.EarliestExpiryMs != 0 {
+		listed.ElapsedExpiryMs = -listed.ElapsedExpiryMs
+		listed.Metadata = binary.LittleEndian.AppendUint64(slices.Clip(metadata), uint64(summary.EarliestExpiryMs))
+		listed.Metadata = binary.LittleEndian.AppendUint64(listed.Metadata, summary.OutageCount)
+	}
+	return wire.AppendListEntry(destination, key, &listed), nil
+}
+
+// ParseListEntry takes a result of AppendListEntry, and returns its expiry and the entry to send.
+func ParseListEntry(entry wire.ListEntry) (Expiry, wire.ListEntry) {
+	end := Expiry{ExpiresAtMs: entry.GetExpiresAtMs(), ElapsedExpiryMs: entry.GetElapsedExpiryMs()}
+	if end.ElapsedExpiryMs >= 0 || len(entry.GetMetadata()) < uncertainExpirySize {
+		return end, entry
+	}
+	metadata := entry.GetMetadata()
+	metadata, fields := metadata[:len(metadata)-uncertainExpirySize], metadata[len(metadata)-uncertainExpirySize:]
+	end.ElapsedExpiryMs = -end.ElapsedExpiryMs
+	end.EarliestExpiryMs, end.OutageCount = int64(binary.LittleEndian.Uint64(fields)), binary.LittleEndian.Uint64(fields[8:])
+	return end, wire.AppendListEntry(nil, entry.GetIndexKey(), &wire.ListedHead{
+		Version: entry.GetVersion(), ExpiresAtMs: end.ExpiresAtMs, ElapsedExpiryMs: end.ElapsedExpiryMs,
+		Size: entry.GetSize(), Hash: body.Hash(entry.GetHash()), ContentType: entry.GetContentType(), Metadata: metadata,
+	})
 }
 
 // consumeBytesField returns nil and data if data does not start with a complete field that has the tag.
