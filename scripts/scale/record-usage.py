@@ -17,8 +17,8 @@ def read_node_usage(log_directory):
     """Covers the running processes that have a pid file, as the nodes of control-host.sh do."""
     user_ticks = system_ticks = pages = 0
     for pid_file in log_directory.glob("*.pid"):
-        with contextlib.suppress(OSError, IndexError):
-            fields = pathlib.Path("/proc", pid_file.read_text().strip(), "stat").read_text().rpartition(")")[2].split()
+        with contextlib.suppress(OSError, IndexError, ValueError):  # The process may be starting or ending.
+            fields = pathlib.Path(f"/proc/{int(pid_file.read_text())}/stat").read_text().rpartition(")")[2].split()
             user_ticks += int(fields[11])
             system_ticks += int(fields[12])
             pages += int(fields[21])
