@@ -61,6 +61,9 @@ type Config = transport.Config
 // Error is a gateway's error response. Retrieve it with errors.As.
 type Error = transport.Error
 
+// OutcomeUnknownError is the form of ErrOutcomeUnknown that has the write's retry token. Retrieve it with errors.As.
+type OutcomeUnknownError = transport.OutcomeUnknownError
+
 // Entry describes one version of a key.
 type Entry struct {
 	Key string `json:"key"`

@@ -22,6 +22,7 @@ type RenewOptions struct {
 	ExpiresAt      int64
 	IfVersion      *uint64
 	IdempotencyKey string
+	RetryToken     string
 }
 
 // Copy puts the value of sourceKey under key without transferring it, or fails with ErrNotFound. The content type and
@@ -38,7 +39,8 @@ func (c *Client) PutByHash(ctx context.Context, key, hash string, options *PutOp
 // RenewExpiry gives key a new expiry and a new version, or fails with ErrNotFound.
 func (c *Client) RenewExpiry(ctx context.Context, key string, options RenewOptions) (*WriteResult, error) {
 	return c.writeWithoutValue(ctx, http.MethodPatch, key, "", &PutOptions{
-		TTL: options.TTL, ExpiresAt: options.ExpiresAt, IfVersion: options.IfVersion, IdempotencyKey: options.IdempotencyKey,
+		TTL: options.TTL, ExpiresAt: options.ExpiresAt, IfVersion: options.IfVersion,
+		IdempotencyKey: options.IdempotencyKey, RetryToken: options.RetryToken,
 	})
 }
 
@@ -53,6 +55,7 @@ func (c *Client) writeWithoutValue(ctx context.Context, method, key, sourceQuery
 	result := &WriteResult{}
 	err = c.send(ctx, &transport.Request{
 		Method: method, Target: target + sourceQuery + expiryQuery, Header: header,
+		RetryToken: options.RetryToken, OnRetryToken: options.OnRetryToken,
 		Decode: func(response *transport.Response) error { return json.Unmarshal(response.Body, result) },
 	})
 	if err != nil {

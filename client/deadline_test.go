@@ -57,3 +57,47 @@ func TestLargeValueIsSentOnlyWithADeadline(t *testing.T) {
 	_, err := tenant.Put(t.Context(), "key", make([]byte, 1<<20), nil)
 	require.NoError(t, err)
 }
+
+func TestRepeatedCallKeepsTheFirstDeadline(t *testing.T) {
+	for _, hasToken := range []bool{true, false} {
+		gateway := startGateway(t, refuseDeadline("deadline_required", "first"),
+			func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusGatewayTimeout) },
+			expectDeadline(t, "first;repeated", refuseDeadline("deadline_expired", "second")),
+			expectDeadline(t, "first;repeated", acknowledge))
+		tenant := newClient(t, client.Config{RetryTimeout: -1}, gateway)
+		options := &client.DeleteOptions{IdempotencyKey: "call"}
+		for _, isFinal := range []bool{false, true} {
+			var unknown *client.OutcomeUnknownError
+			require.ErrorAs(t, tenant.Delete(t.Context(), "key", options), &unknown)
+			require.ErrorIs(t, unknown, client.ErrOutcomeUnknown)
+			require.Equal(t, isFinal, unknown.IsFinal)
+			if hasToken { // A new process has only the token.
+				tenant = newClient(t, client.Config{RetryTimeout: -1}, gateway)
+				options = &client.DeleteOptions{RetryToken: unknown.RetryToken}
+			}
+		}
+		require.NoError(t, tenant.Delete(t.Context(), "key", options))
+		require.Equal(t, []string{"call", "call", "call", "call"}, gateway.getIdempotencyKeys())
+	}
+}
+
+func TestRetryTokenPrecedesItsAttemptAndMustBeWhole(t *testing.T) {
+	gateway := startGateway(t, refuseDeadline("deadline_required", "first"), acknowledge)
+	tenant := newClient(t, client.Config{}, gateway)
+	var tokens []string
+	_, err := tenant.Put(t.Context(), "key", nil, &client.PutOptions{IdempotencyKey: "call", OnRetryToken: func(token string) error {
+		require.Len(t, gateway.getIdempotencyKeys(), len(tokens))
+		tokens = append(tokens, token)
+		return nil
+	}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"bm9uZQ.Y2FsbA.3bab1e57", "Zmlyc3Q.Y2FsbA.a0b576f1"}, tokens)
+
+	for length := 1; length < len(tokens[1]); length++ {
+		_, err = tenant.Put(t.Context(), "key", nil, &client.PutOptions{RetryToken: tokens[1][:length]})
+		require.ErrorIs(t, err, client.ErrInvalid)
+	}
+	_, err = tenant.Put(t.Context(), "key", nil, &client.PutOptions{OnRetryToken: func(string) error { return assert.AnError }})
+	require.ErrorIs(t, err, assert.AnError)
+	require.Len(t, gateway.getIdempotencyKeys(), 2)
+}

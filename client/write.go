@@ -34,15 +34,22 @@ type PutOptions struct {
 	IfVersion *uint64
 	// IfAbsent makes the put fail with ErrPreconditionFailed if the key exists.
 	IfAbsent bool
-	// IdempotencyKey replaces the random one, so that the caller can repeat the put within 60 s after ErrOutcomeUnknown,
-	// and 125 s after the start of a first call that was paused.
+	// IdempotencyKey replaces the random one. The put takes effect once if this Client repeats it within 60 s of
+	// ErrOutcomeUnknown, or any client within 60 s of its start.
 	IdempotencyKey string
+	// RetryToken, from the last OutcomeUnknownError of the same put, repeats that put in any process and at any time
+	// without a second effect. It replaces IdempotencyKey.
+	RetryToken string
+	// OnRetryToken receives the token before an attempt can take effect, and again if it changes, for a program that
+	// must repeat the put after a crash. An error ends the call.
+	OnRetryToken func(token string) error
 }
 
 // DeleteOptions modify a delete. The fields mean the same as in PutOptions.
 type DeleteOptions struct {
 	IfVersion      *uint64
 	IdempotencyKey string
+	RetryToken     string
 }
 
 // Put stores value under key. When it returns nil, the value is durable in at least two failure domains.
@@ -70,6 +77,7 @@ func (c *Client) Put(ctx context.Context, key string, value []byte, options *Put
 	entry := &Entry{Key: key, ContentType: options.ContentType, Metadata: options.Metadata}
 	err = c.send(ctx, &transport.Request{
 		Method: http.MethodPut, Target: target + query, Header: header, Body: value,
+		RetryToken: options.RetryToken, OnRetryToken: options.OnRetryToken,
 		Decode: func(response *transport.Response) error { return json.Unmarshal(response.Body, entry) },
 	})
 	if err != nil {
@@ -91,7 +99,7 @@ func (c *Client) Delete(ctx context.Context, key string, options *DeleteOptions)
 	if err != nil {
 		return err
 	}
-	return c.send(ctx, &transport.Request{Method: http.MethodDelete, Target: target, Header: header})
+	return c.send(ctx, &transport.Request{Method: http.MethodDelete, Target: target, Header: header, RetryToken: options.RetryToken})
 }
 
 func (o *PutOptions) buildExpiryQuery() (string, error) {

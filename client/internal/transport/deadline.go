@@ -60,7 +60,7 @@ func (c *deadlineCache) recordResponse(header http.Header) {
 
 // chooseDeadline sets the deadline of a write's first attempt.
 func (t *Transport) chooseDeadline(ctx context.Context, request *Request) error {
-	if !request.UsesDeadlines || !request.isWrite() {
+	if !request.UsesDeadlines || !request.isWrite() || request.isRepetition {
 		return nil
 	}
 	if len(request.Body) > maxRefusedBodyBytes && t.deadlines.getDeadline(maxDeadlineAge) == noDeadline {
@@ -77,6 +77,9 @@ func (t *Transport) chooseDeadline(ctx context.Context, request *Request) error 
 // attemptWithDeadline is attempt, but replaces a refused deadline if no attempt with it may have taken effect.
 func (t *Transport) attemptWithDeadline(ctx context.Context, baseURL string, request *Request, mayHaveApplied bool) attemptResult {
 	for replacementCount := 0; ; replacementCount++ {
+		if err := request.reportRetryToken(); err != nil {
+			return attemptResult{err: err}
+		}
 		result := t.attempt(ctx, baseURL, request)
 		refusal, _ := errors.AsType[*Error](result.err)
 		if refusal == nil || refusal.nextDeadline == "" {

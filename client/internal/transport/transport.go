@@ -68,9 +68,17 @@ type Request struct {
 	MaxResponseBytes int64
 	// Decode, if set, receives a response with a status below 400. An error fails the attempt.
 	Decode func(*Response) error
+	// RetryToken, if set, makes a write the repetition of an earlier call. It replaces the Idempotency-Key in Header.
+	RetryToken string
+	// OnRetryToken, if set, is called before the first attempt with each deadline. An error ends the call.
+	OnRetryToken func(token string) error
 
-	deadline   string
-	resumption resumption
+	deadline string
+	// reportedDeadline is the last deadline that OnRetryToken has received.
+	reportedDeadline string
+	// isRepetition means that an earlier call with this Idempotency-Key may have taken effect.
+	isRepetition bool
+	resumption   resumption
 }
 
 func (r *Request) isWrite() bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
@@ -92,6 +100,7 @@ type Transport struct {
 	preference    affinity.Preference
 	nextIndex     atomic.Uint64
 	deadlines     deadlineCache
+	unknownCalls  unknownCalls
 }
 
 // New checks config. It opens no connection.
@@ -133,14 +142,14 @@ func (t *Transport) Close() { t.connections.CloseIdleConnections() }
 // Once an attempt of a write may have taken effect, only the cluster's recorded result, which is success, a failed
 // precondition or an absent source, is definite: every other error becomes ErrOutcomeUnknown and matches no other sentinel error.
 func (t *Transport) Send(ctx context.Context, request *Request) error {
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), t.prepareRepetition(request)); err != nil {
 		return err
 	}
 	deadline := time.Now().Add(t.config.RetryTimeout)
 	if err := t.chooseDeadline(ctx, request); err != nil {
 		return err
 	}
-	mayHaveApplied := false
+	mayHaveApplied := request.isRepetition
 	for attemptCount := 1; ; attemptCount++ {
 		gateway, receivedLength := t.chooseEndpoint(), request.resumption.maxLength
 		result := t.attemptWithDeadline(ctx, gateway.baseURL, request, mayHaveApplied)
@@ -156,17 +165,18 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 		mayHaveApplied = mayHaveApplied || request.isWrite() && result.mayHaveApplied
 		isRetryable := result.isRetryable && (request.IsIdempotent || !mayHaveApplied)
 		if !isRetryable || !t.waitToRetry(ctx, result, attemptCount, deadline) {
-			return buildFinalError(ctx, result.err, mayHaveApplied)
+			return t.buildFinalError(ctx, request, result.err, mayHaveApplied)
 		}
 	}
 }
 
-func buildFinalError(ctx context.Context, lastError error, mayHaveApplied bool) error {
+func (t *Transport) buildFinalError(ctx context.Context, request *Request, lastError error, mayHaveApplied bool) error {
 	if cause := context.Cause(ctx); errors.Is(ctx.Err(), context.Canceled) && errors.Is(lastError, cause) {
 		lastError = cause // the caller ended the attempt, which says nothing about the gateway
 	}
 	if mayHaveApplied {
-		lastError = fmt.Errorf("%w: the request may have taken effect; last attempt: %s", ErrOutcomeUnknown, lastError.Error())
+		lastError = newOutcomeUnknownError(request, lastError)
+		t.unknownCalls.addCall(request)
 	}
 	if err := ctx.Err(); err != nil && !errors.Is(lastError, err) {
 		return fmt.Errorf("%w: %w", err, lastError)
