@@ -156,6 +156,8 @@ func newImportCommand() *cobra.Command {
 	command.Long = command.Short + ". A PATH of - is standard input.\n" +
 		"The whole input is checked before the first write. After an interruption, the same command continues where it stopped."
 	addTransferFlags(command, &options.Options, "text to put before every key")
+	flags := command.Flags()
+	flags.BoolVar(&options.PutsUnknown, "put-unknown", false, "after an interruption, also put the records whose outcome is unknown")
 	return command
 }
 

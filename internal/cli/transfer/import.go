@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/cli/checkpoint"
+	"github.com/corvane/certkv/internal/cli/display"
 	"github.com/corvane/certkv/internal/cli/pipeline"
 )
 
@@ -19,10 +22,12 @@ type ImportOptions struct {
 	Input io.Reader
 	// CheckpointDirectory replaces the user's cache directory as the location of checkpoints.
 	CheckpointDirectory string
+	// PutsUnknown also puts the records whose earlier put has an outcome that cannot be determined.
+	PutsUnknown bool
 }
 
 // Import checks the whole input, and then puts the last record of each key. If an import of the same content for the
-// same tenant was interrupted, it puts the remaining records and then verifies the finished ones.
+// same tenant was interrupted, it puts the records that took no effect, and then verifies the finished ones.
 func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (*Summary, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -32,39 +37,30 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 		return nil, err
 	}
 	defer input.Close()
-	run := &importRun{tenant: tenant, input: input, options: options.Options}
-	keyHashes, digest, err := checkSource(ctx, input, options.Options)
+	run := &importRun{tenant: tenant, input: input, options: options}
+	var digest []byte
+	if run.keyHashes, digest, err = checkSource(ctx, input, options.Options); err == nil {
+		run.sortedHashes = slices.Sorted(slices.Values(run.keyHashes))
+		run.lastIndexes, err = run.findLastRecords(ctx)
+	}
 	if err == nil {
-		run.lastIndexes, err = findLastRecords(ctx, input, keyHashes)
+		run.checkpoint, err = checkpoint.Open(checkpoint.Options{
+			Directory: options.CheckpointDirectory, Name: "import-" + options.computeFingerprint(digest),
+			IsRestart: options.IsRestart, Messages: options.Messages,
+		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; nothing was imported", err)
 	}
-	run.keyCount, run.checkpoint = int64(len(keyHashes)), openCheckpoint(options, digest)
-	defer run.checkpoint.closeFile()
-	resumedCount := run.checkpoint.FinishedCount
-	if resumedCount > 0 {
-		fmt.Fprintf(options.Messages, "continuing an interrupted import after %d of %d keys; --restart starts from the beginning\n", resumedCount, run.keyCount)
-		err = run.verifyLastPut(ctx)
+	if err = run.importRecords(ctx); err == nil {
+		err = errors.Join(run.checkUnknownOutcomes(), run.checkChangedKeys())
+	} else if count := run.checkpoint.GetProgress().CountFinished(); count > 0 {
+		err = fmt.Errorf("%w; %d of %d keys are imported, and the same command continues from there", err, count, len(run.keyHashes))
 	}
-	if err == nil {
-		err = run.processRecords(ctx, "importing", resumedCount, run.keyCount, run.putPair)
+	if err != nil { // Without the checkpoint, a retry of the command would overwrite later writes.
+		return nil, errors.Join(err, run.checkpoint.Close())
 	}
-	if err == nil && resumedCount > 0 {
-		err = run.processRecords(ctx, "verifying", 0, resumedCount, run.verifyPair)
-	}
-	if err != nil {
-		if run.checkpoint.FinishedCount == 0 {
-			return nil, err
-		}
-		run.checkpoint.save()
-		return nil, fmt.Errorf("%w; %d of %d keys are imported, and the same command continues from there", err, run.checkpoint.FinishedCount, run.keyCount)
-	}
-	if err := run.checkChangedKeys(); err != nil {
-		run.checkpoint.save() // Without it, a retry of the command would overwrite the changed keys.
-		return nil, err
-	}
-	return &run.summary, run.checkpoint.remove()
+	return &run.summary, run.checkpoint.Remove()
 }
 
 func checkSource(ctx context.Context, input source, options Options) (keyHashes []uint64, digest []byte, err error) {
@@ -87,15 +83,17 @@ func checkSource(ctx context.Context, input source, options Options) (keyHashes 
 }
 
 type importRun struct {
-	tenant      *client.Client
-	input       source
-	options     Options
-	keyCount    int64
-	lastIndexes map[string]int64 // from findLastRecords
-	checkpoint  *checkpoint
-	summary     Summary
-	uploader    uploader
-	window      pipeline.Window
+	tenant  *client.Client
+	input   source
+	options ImportOptions
+	// keyHashes has an element for each checked record, in the order of the input.
+	keyHashes, sortedHashes []uint64
+	lastIndexes             map[string]int64 // from findLastRecords
+	checkpoint              *checkpoint.Checkpoint
+	summary                 Summary
+	unknownCount            int64
+	uploader                uploader
+	window                  pipeline.Window
 }
 
 type recordOutcome int
@@ -106,6 +104,8 @@ const (
 	outcomeExpired
 	outcomeResumed
 	outcomeChanged
+	// outcomeUnknown is that of a record that an earlier run may have put, and whose key is absent or different.
+	outcomeUnknown
 )
 
 type recordResult struct {
@@ -114,74 +114,148 @@ type recordResult struct {
 	pair    *pair
 }
 
-type recordProcessor func(ctx context.Context, next *pair, value []byte) (recordResult, error)
+func (r *importRun) importRecords(ctx context.Context) error {
+	finishedCount := r.checkpoint.Earlier.CountFinished()
+	if finishedCount == 0 {
+		return r.processRecords(ctx, false)
+	}
+	fmt.Fprintf(r.options.Messages, "continuing an interrupted import after %d of %d keys; --restart starts from the beginning\n",
+		finishedCount, len(r.keyHashes))
+	if err := r.verifyLastPut(ctx); err != nil {
+		return err
+	}
+	if err := r.processRecords(ctx, false); err != nil {
+		return err
+	}
+	return r.processRecords(ctx, true)
+}
 
-// processRecords calls process for each record from startIndex up to endIndex that is the last of its key.
-func (r *importRun) processRecords(ctx context.Context, description string, startIndex, endIndex int64, process recordProcessor) error {
-	bar := r.options.newProgressBar(description, endIndex-startIndex)
+// processRecords verifies the records that earlier runs have finished if isVerification, and puts the others if not.
+func (r *importRun) processRecords(ctx context.Context, isVerification bool) error {
+	earlier := &r.checkpoint.Earlier
+	description, count, endIndex := "importing", int64(len(r.keyHashes))-earlier.CountFinished(), int64(len(r.keyHashes))
+	if isVerification {
+		description, count, endIndex = "verifying", earlier.CountFinished(), earlier.StartedCount
+	}
+	bar := r.options.newProgressBar(description, count)
 	defer bar.Close()
-	// A put that was abandoned could commit after a client's later one, so those in flight run to their end.
-	requestContext := context.WithoutCancel(ctx)
-	nextIndex, finishedCount := startIndex, startIndex
 	prepare := func(next *pair) pipeline.Job[recordResult] {
-		isSuperseded := r.lastIndexes[next.key] > nextIndex
-		nextIndex++
-		return pipeline.Job[recordResult]{SizeBytes: next.sizeBytes, Run: func() (result recordResult, err error) {
-			if isSuperseded {
-				return recordResult{outcome: outcomeSuperseded}, nil
+		var startErr error
+		if !isVerification {
+			startErr = r.checkpoint.StartRecord(next.index)
+		}
+		return pipeline.Job[recordResult]{SizeBytes: next.sizeBytes, Run: func() (recordResult, error) {
+			if startErr != nil {
+				return recordResult{}, startErr
+			} else if isVerification {
+				return r.processRecord(ctx, next, r.verifyPair)
 			}
-			err = r.window.SendRequest(ctx, next.sizeBytes, func() (err error) {
-				result, err = processRecord(requestContext, next, process)
-				return err
-			})
+			result, err := r.processRecord(ctx, next, r.importPair)
+			if err == nil && result.outcome != outcomeUnknown {
+				r.checkpoint.FinishRecord(next.index, next.key, result.version)
+			}
 			return result, err
 		}}
 	}
-	for result, err := range pipeline.MapInOrder(ctx, r.readRecords(ctx, startIndex, endIndex), r.options.Concurrency, prepare) {
+	records := r.readRecords(ctx, endIndex, func(index int64) bool { return earlier.IsFinished(index) == isVerification })
+	for result, err := range pipeline.MapInOrder(ctx, records, r.options.Concurrency, prepare) {
 		if err != nil {
 			return err
 		}
 		r.countResult(result)
-		if finishedCount++; finishedCount > r.checkpoint.FinishedCount {
-			r.checkpoint.advance(result)
-		}
 		_ = bar.Add(1)
 	}
 	return nil
 }
 
-func (r *importRun) readRecords(ctx context.Context, startIndex, endIndex int64) iter.Seq2[*pair, error] {
+var errInputChanged = errors.New("the input has changed since it was checked")
+
+// readRecords yields the selected records below endIndex. Each has the index that it had in the check, by which the
+// checkpoint names it, so a file that a directory has gained since is skipped.
+func (r *importRun) readRecords(ctx context.Context, endIndex int64, isSelected func(index int64) bool) iter.Seq2[*pair, error] {
 	return func(yield func(*pair, error) bool) {
 		var index int64
 		for next, err := range r.input.readPairs(ctx, io.Discard, io.Discard) {
-			isPastEnd := index == endIndex && endIndex < r.keyCount // A directory may have gained files since the check.
-			if isPastEnd || (err != nil || index >= startIndex) && !yield(next, err) {
+			if err != nil {
+				yield(nil, err)
 				return
 			}
-			index++
+			hash := xxhash.Sum64String(next.key)
+			if index < int64(len(r.keyHashes)) && hash == r.keyHashes[index] {
+				if next.index = index; index == endIndex || isSelected(index) && !yield(next, nil) {
+					return
+				}
+				index++
+			} else if _, isChecked := slices.BinarySearch(r.sortedHashes, hash); isChecked || next.path == "" {
+				yield(nil, errInputChanged)
+				return
+			} else {
+				fmt.Fprintf(r.options.Messages, "skipping %s: created after the check\n", display.Quote(next.path))
+			}
+		}
+		if index < int64(len(r.keyHashes)) {
+			yield(nil, errInputChanged)
 		}
 	}
 }
 
-func processRecord(ctx context.Context, next *pair, process recordProcessor) (result recordResult, err error) {
-	value := next.value
-	if next.path != "" {
-		value, err = ReadValueFile(next.path)
+type recordProcessor func(ctx context.Context, next *pair, value []byte) (recordResult, error)
+
+// processRecord calls process if next is the last record of its key.
+func (r *importRun) processRecord(ctx context.Context, next *pair, process recordProcessor) (result recordResult, err error) {
+	if r.lastIndexes[next.key] > next.index {
+		return recordResult{outcome: outcomeSuperseded}, nil
 	}
-	if err == nil {
-		result, err = process(ctx, next, value)
-	}
-	if err != nil {
-		return result, fmt.Errorf("put %.100q: %w", next.key, err)
-	}
+	err = r.window.SendRequest(ctx, next.sizeBytes, func() (err error) {
+		value := next.value
+		if next.path != "" {
+			value, err = ReadValueFile(next.path)
+		}
+		if err == nil {
+			// A put that was abandoned could commit after a client's later one, so those in flight run to their end.
+			result, err = process(context.WithoutCancel(ctx), next, value)
+		}
+		if err != nil {
+			return fmt.Errorf("put %.100q: %w", next.key, err)
+		}
+		return nil
+	})
 	result.pair = next
-	return result, nil
+	return result, err
 }
 
-func (r *importRun) putPair(ctx context.Context, next *pair, value []byte) (recordResult, error) {
-	version, err := r.uploader.putValue(ctx, r.tenant, next.key, value, &next.options)
+// importPair puts an unfinished record, unless an earlier run's put of it may have taken effect.
+func (r *importRun) importPair(ctx context.Context, next *pair, value []byte) (recordResult, error) {
+	earlier := r.checkpoint.Earlier.Pending[next.index]
+	if earlier.RetryToken != "" {
+		if result, err := r.putPair(ctx, next, value, earlier); !errors.Is(err, client.ErrOutcomeUnknown) {
+			return result, err
+		}
+	}
+	if earlier.MayHaveApplied {
+		result, err := r.verifyPair(ctx, next, value)
+		if err != nil || result.outcome == outcomeResumed {
+			return result, err
+		} else if !r.options.PutsUnknown {
+			return recordResult{outcome: outcomeUnknown}, nil
+		}
+	}
+	return r.putPair(ctx, next, value, checkpoint.Attempt{})
+}
+
+// putPair repeats earlier if that has a token, and starts a new put otherwise.
+func (r *importRun) putPair(ctx context.Context, next *pair, value []byte, earlier checkpoint.Attempt) (recordResult, error) {
+	version, err := r.uploader.putValue(ctx, r.tenant, upload{
+		key: next.key, value: value, options: next.options, earlier: earlier,
+		recordAttempt: func(token string, isByHash bool) error {
+			return r.checkpoint.RecordAttempt(next.index, token, isByHash)
+		},
+	})
 	if refusal, isRefused := errors.AsType[*client.Error](err); isRefused && refusal.Code == "expires_at_invalid" {
 		return recordResult{outcome: outcomeExpired}, nil // The cluster's clock decides, not that of this machine.
+	}
+	if err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
+		_ = r.checkpoint.RecordRefusal(next.index) // If that fails, the record stays in doubt.
 	}
 	return recordResult{outcome: outcomePut, version: version}, err
 }
@@ -202,5 +276,8 @@ func (r *importRun) countResult(result recordResult) {
 		if r.summary.ChangedCount++; r.summary.ChangedCount <= maxNamedKeyCount {
 			fmt.Fprintf(r.options.Messages, "key %.100q was changed or deleted after its import, or has expired; --restart puts it again\n", result.pair.key)
 		}
+	case outcomeUnknown: // The user must decide about these keys, so all are named.
+		r.unknownCount++
+		fmt.Fprintf(r.options.Messages, "key %q is absent or different, and its earlier put has an unknown outcome\n", result.pair.key)
 	}
 }

@@ -52,6 +52,8 @@ type pair struct {
 	sizeBytes int64
 	// checksum identifies the text of the record.
 	checksum uint64
+	// index counts the earlier records of the input.
+	index int64
 }
 
 func (p *pair) isMarker() bool { return p.marker != marker{} }

@@ -37,6 +37,10 @@ type fakeGateway struct {
 	generation uint64
 	// restoreCount raises the version that a read returns.
 	restoreCount int
+	// refusesLaterKeys extends refusedKey to all later keys.
+	refusesLaterKeys bool
+	// intercept, if set, may answer a put instead of the gateway. It runs under mutex.
+	intercept func(writer http.ResponseWriter, request *http.Request, key, value string) (isAnswered bool)
 }
 
 func startGateway(t *testing.T) (*fakeGateway, *client.Client) {
@@ -67,7 +71,8 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case request.URL.Query().Get("expires_at") == "1000": // This cluster's clock is far behind the test's.
 		writer.Header().Set("X-Certkv-Error", "expires_at_invalid")
 		http.Error(writer, `{"error": {"code": "expires_at_invalid"}}`, http.StatusBadRequest)
-	case key == g.refusedKey:
+	case g.intercept != nil && request.Method == http.MethodPut && g.intercept(writer, request, key, string(value)):
+	case key == g.refusedKey, g.refusesLaterKeys && key > g.refusedKey:
 		writer.WriteHeader(http.StatusForbidden)
 	case request.Method == http.MethodPost:
 		for _, stored := range g.values {
@@ -100,7 +105,13 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 func (g *fakeGateway) refuseKey(key string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.refusedKey = key
+	g.refusedKey, g.refusesLaterKeys = key, false
+}
+
+func (g *fakeGateway) refuseKeysFrom(key string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.refusedKey, g.refusesLaterKeys = key, true
 }
 
 func (g *fakeGateway) getValues() map[string]string {
@@ -299,7 +310,7 @@ func TestImportKeepsLastValueAndSkipsExpired(t *testing.T) {
 func TestImportContinuesOnlySameContent(t *testing.T) {
 	gateway, tenant := startGateway(t)
 	checkpointDirectory := t.TempDir()
-	gateway.refuseKey("k060")
+	gateway.refuseKeysFrom("k060")
 	_, err := importText(t, tenant, checkpointDirectory, buildNumberedRecords(100))
 	require.ErrorContains(t, err, "60 of 100 keys are imported")
 	for index := range 60 {
@@ -311,7 +322,6 @@ func TestImportContinuesOnlySameContent(t *testing.T) {
 		expectedResumedCount int64
 	}{{70, 0}, {100, 60}, {100, 0}} {
 		gateway.mutex.Lock()
-		// Puts beyond the checkpoint may have been in flight.
 		maps.DeleteFunc(gateway.values, func(key, _ string) bool { return key >= "k060" })
 		if step.expectedResumedCount == 0 {
 			delete(gateway.values, "k010")

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/cli/checkpoint"
 	"github.com/corvane/certkv/internal/cluster/body"
 )
 
@@ -22,11 +23,25 @@ const (
 // uploader avoids sending values that the tenant already stores. It is safe for concurrent use.
 type uploader struct{ missCount atomic.Int64 }
 
-func (u *uploader) putValue(ctx context.Context, tenant *client.Client, key string, value []byte, options *client.PutOptions) (version uint64, err error) {
-	if len(value) >= minPutByHashSize && u.shouldProbe(len(value)) {
+type upload struct {
+	key     string
+	value   []byte
+	options client.PutOptions
+	// earlier, if it has a token, is the put to repeat.
+	earlier       checkpoint.Attempt
+	recordAttempt func(retryToken string, isByHash bool) error
+}
+
+func (u *uploader) putValue(ctx context.Context, tenant *client.Client, next upload) (version uint64, err error) {
+	options, isByHash := next.options, next.earlier.IsByHash
+	if options.RetryToken = next.earlier.RetryToken; options.RetryToken == "" {
+		isByHash = len(next.value) >= minPutByHashSize && u.shouldProbe(len(next.value))
+	}
+	options.OnRetryToken = func(token string) error { return next.recordAttempt(token, isByHash) }
+	if isByHash {
 		// Only a definite refusal permits the upload: after ErrOutcomeUnknown, both writes could take effect.
 		// ErrUnavailable includes a value whose copies are lost, which the upload restores.
-		result, err := tenant.PutByHash(ctx, key, body.Sum(value).String(), options)
+		result, err := tenant.PutByHash(ctx, next.key, body.Sum(next.value).String(), &options)
 		if err == nil {
 			u.missCount.Store(0)
 			return result.Version, nil
@@ -34,8 +49,9 @@ func (u *uploader) putValue(ctx context.Context, tenant *client.Client, key stri
 			return 0, err
 		}
 		u.missCount.Add(1)
+		options.RetryToken, isByHash = "", false
 	}
-	entry, err := tenant.Put(ctx, key, value, options)
+	entry, err := tenant.Put(ctx, next.key, next.value, &options)
 	if err != nil {
 		return 0, err
 	}

@@ -12,6 +12,10 @@ import (
 	"github.com/corvane/certkv/client"
 )
 
+func newUpload() upload {
+	return upload{key: "key", value: make([]byte, minPutByHashSize), recordAttempt: func(string, bool) error { return nil }}
+}
+
 func TestValueIsNotUploadedWhileAPutByHashMayTakeEffect(t *testing.T) {
 	for _, retryStatus := range []int{http.StatusNotFound, http.StatusUnprocessableEntity, http.StatusServiceUnavailable} {
 		var requestCount, uploadCount atomic.Int64
@@ -32,7 +36,7 @@ func TestValueIsNotUploadedWhileAPutByHashMayTakeEffect(t *testing.T) {
 		tenant, err := client.New(client.Config{Endpoints: []string{gateway.URL}, Token: "token", RetryTimeout: time.Second})
 		require.NoError(t, err)
 		t.Cleanup(tenant.Close)
-		_, err = new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{})
+		_, err = new(uploader).putValue(t.Context(), tenant, newUpload())
 		require.ErrorIs(t, err, client.ErrOutcomeUnknown, "status %d", retryStatus)
 		require.NotErrorIs(t, err, client.ErrInvalid, "status %d", retryStatus)
 		require.Zero(t, uploadCount.Load(), "status %d", retryStatus)
@@ -53,6 +57,6 @@ func TestValueWithoutCopiesIsUploaded(t *testing.T) {
 	tenant, err := client.New(client.Config{Endpoints: []string{gateway.URL}, Token: "token", RetryTimeout: time.Second})
 	require.NoError(t, err)
 	defer tenant.Close()
-	_, err = new(uploader).putValue(t.Context(), tenant, "key", make([]byte, minPutByHashSize), &client.PutOptions{})
+	_, err = new(uploader).putValue(t.Context(), tenant, newUpload())
 	require.NoError(t, err)
 }

@@ -16,24 +16,33 @@ import (
 
 // verifyLastPut detects a restored tenant, in which no key has its earlier version. The generation may be the same.
 func (r *importRun) verifyLastPut(ctx context.Context) error {
-	if r.checkpoint.LastKey == "" {
-		r.checkpoint.MayHaveLostPuts = true
+	earlier := &r.checkpoint.Earlier
+	if earlier.LastKey == "" {
+		r.checkpoint.MarkPossibleLoss()
 		return nil
 	}
-	stored, err := r.tenant.Head(ctx, r.checkpoint.LastKey)
+	stored, err := r.tenant.Head(ctx, earlier.LastKey)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return fmt.Errorf("verify %.100q: %w", r.checkpoint.LastKey, err)
+		return fmt.Errorf("verify %.100q: %w", earlier.LastKey, err)
 	}
-	if err != nil || stored.Version != r.checkpoint.LastVersion {
-		r.checkpoint.MayHaveLostPuts = true
+	if err != nil || stored.Version != earlier.LastVersion {
+		r.checkpoint.MarkPossibleLoss()
 	}
 	return nil
+}
+
+func (r *importRun) checkUnknownOutcomes() error {
+	if r.unknownCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d records were not put, because an earlier run may have put them and a client may have changed or "+
+		"deleted their keys since. All other records are imported. To put these too, add --put-unknown", r.unknownCount)
 }
 
 // checkChangedKeys fails unless the finished keys that differ are known to be later writes or expiries.
 func (r *importRun) checkChangedKeys() error {
 	isGenerationKnown := r.summary.KeyCount > 0 // Only a put shows the current generation.
-	if r.summary.ChangedCount == 0 || isGenerationKnown && !r.checkpoint.MayHaveLostPuts {
+	if r.summary.ChangedCount == 0 || isGenerationKnown && !r.checkpoint.GetProgress().MayHaveLostPuts {
 		return nil
 	}
 	return fmt.Errorf("%d keys that an earlier run imported are now absent or different, and were not put again: "+
