@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -148,7 +149,7 @@ func newUsageCommand() *cobra.Command {
 
 func newImportCommand() *cobra.Command {
 	var options transfer.ImportOptions
-	command := newTenantCommand("import PATH", "Store the keys of an export, a wrangler bulk file or a directory tree", expectArguments(1, 1), func(call *tenantCall) error {
+	command := newTenantCommand("import PATH", "Store the keys of an export, also another store's, or of a directory tree", expectArguments(1, 1), func(call *tenantCall) error {
 		options.Path, options.Input = call.arguments[0], call.command.InOrStdin()
 		options.Token, options.Messages = call.config.Token, call.command.ErrOrStderr()
 		return show(call, transfer.AddSummary)(transfer.Import(call.ctx, call.client, options))
@@ -157,6 +158,9 @@ func newImportCommand() *cobra.Command {
 		"The whole input is checked before the first write. After an interruption, the same command continues where it stopped."
 	addTransferFlags(command, &options.Options, "text to put before every key")
 	flags := command.Flags()
+	flags.StringVar(&options.Format, "format", "", "the store or tool that wrote the file: "+strings.Join(transfer.ListFormats(), ", "))
+	flags.StringArrayVar(&options.Include, "include", nil, "import only the files that match a glob; a hidden name needs its dot, as in '.*'")
+	flags.StringArrayVar(&options.Exclude, "exclude", nil, "skip the files and directories that match a glob")
 	flags.BoolVar(&options.PutsUnknown, "put-unknown", false, "after an interruption, also put the records whose outcome is unknown")
 	return command
 }

@@ -106,7 +106,7 @@ func findResumePosition(ctx context.Context, tenant *client.Client, partial *os.
 		} else if err != nil {
 			return position, err
 		}
-		parsed, err := parsePair(bytes.TrimSpace(line), "")
+		parsed, err := parsePair(bytes.TrimSpace(line), "", "")
 		switch {
 		case position.sizeBytes == 0:
 			if err != nil || parsed.marker.Source != options.computeFingerprint(nil) {

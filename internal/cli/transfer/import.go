@@ -22,6 +22,10 @@ type ImportOptions struct {
 	Input io.Reader
 	// CheckpointDirectory replaces the user's cache directory as the location of checkpoints.
 	CheckpointDirectory string
+	// Format is one of ListFormats, or empty for an export or a file of wrangler without another store's fields.
+	Format string
+	// Include and Exclude are glob patterns for the files of a directory.
+	Include, Exclude []string
 	// PutsUnknown also puts the records whose earlier put has an outcome that cannot be determined.
 	PutsUnknown bool
 }

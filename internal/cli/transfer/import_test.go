@@ -51,18 +51,18 @@ func TestImportRefusesOnlyMisspelledFields(t *testing.T) {
 		"expires_at": "expiration", "EXPIRATION": "expiration", "metdata": "metadata", "Content-Type": "content_type", "Base64": "base64",
 		"expiration_seconds": "expiration_ttl", "expiration_date": "expiration", "encoding": "base64",
 	} {
-		_, err := parsePair(fmt.Appendf(nil, format, name), "")
+		_, err := parsePair(fmt.Appendf(nil, format, name), "", "")
 		require.ErrorContains(t, err, fmt.Sprintf("rename it to %q", expected), name)
 	}
 	for _, name := range []string{"version", "id", "note", "name", "base", "data", "type", "content", "description", "operation", "created_at", "source", ""} {
-		_, err := parsePair(fmt.Appendf(nil, format, name), "")
+		_, err := parsePair(fmt.Appendf(nil, format, name), "", "")
 		require.NoError(t, err, name)
 	}
 }
 
 func TestImportRefusesOnlyAnEncodingThatChangesTheValue(t *testing.T) {
 	for encoding, isAccepted := range map[string]bool{"utf-8": true, "UTF8": true, "text": true, "base64": false, "hex": false} {
-		_, err := parsePair(fmt.Appendf(nil, `{"key": "k", "value": "v", "encoding": %q}`, encoding), "")
+		_, err := parsePair(fmt.Appendf(nil, `{"key": "k", "value": "v", "encoding": %q}`, encoding), "", "")
 		require.Equal(t, isAccepted, err == nil, "encoding %q: %v", encoding, err)
 	}
 }

@@ -54,6 +54,11 @@ type pair struct {
 	checksum uint64
 	// index counts the earlier records of the input.
 	index int64
+	// ignoredNames are those of the record's unknown fields.
+	ignoredNames []string
+	// keySpace and isValueOmitted are those of a foreignRecord.
+	keySpace       string
+	isValueOmitted bool
 }
 
 func (p *pair) isMarker() bool { return p.marker != marker{} }

@@ -5,22 +5,19 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
-	"mime"
 	"os"
-	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/cli/display"
 	"github.com/corvane/certkv/internal/cli/pipeline"
+	"github.com/corvane/certkv/internal/encoding/kvjson"
 	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
@@ -33,7 +30,7 @@ type source interface {
 
 func openSource(ctx context.Context, options ImportOptions) (source, error) {
 	if options.Path == "-" {
-		return spoolInput(ctx, options.Input, "standard input", options.Prefix)
+		return spoolInput(ctx, options.Input, "standard input", options)
 	}
 	file, err := os.Open(options.Path)
 	if err != nil {
@@ -45,12 +42,11 @@ func openSource(ctx context.Context, options ImportOptions) (source, error) {
 	case err != nil:
 		return nil, err
 	case information.IsDir():
-		root, err := filepath.EvalSymlinks(options.Path)
-		return &directorySource{root, options.Prefix}, err
+		return newDirectorySource(options)
 	case information.Mode().IsRegular() && !isUTF16(file):
-		return newFileSource(file, options.Path, options.Prefix)
+		return newFileSource(file, options.Path, options)
 	}
-	return spoolInput(ctx, file, options.Path, options.Prefix)
+	return spoolInput(ctx, file, options.Path, options)
 }
 
 func isUTF16(file io.ReaderAt) bool {
@@ -60,7 +56,7 @@ func isUTF16(file io.ReaderAt) bool {
 }
 
 // spoolInput copies a stream, as UTF-8, to a temporary file that has no name.
-func spoolInput(ctx context.Context, input io.Reader, name, keyPrefix string) (source, error) {
+func spoolInput(ctx context.Context, input io.Reader, name string, options ImportOptions) (source, error) {
 	const bufferBytes = 256 << 10
 	file, err := os.CreateTemp("", "certkv-import-")
 	if err != nil {
@@ -77,17 +73,23 @@ func spoolInput(ctx context.Context, input io.Reader, name, keyPrefix string) (s
 	if err = cmp.Or(err, output.Flush()); err != nil {
 		return nil, fmt.Errorf("copy %s to a temporary file: %w", name, err)
 	}
-	return newFileSource(file, name, keyPrefix)
+	return newFileSource(file, name, options)
 }
 
 type fileSource struct {
-	file            *os.File
-	sizeBytes       int64
-	name, keyPrefix string
+	file                    *os.File
+	sizeBytes               int64
+	name, format, keyPrefix string
 }
 
 // newFileSource returns a source that outlives file.
-func newFileSource(file *os.File, name, keyPrefix string) (source, error) {
+func newFileSource(file *os.File, name string, options ImportOptions) (source, error) {
+	if len(options.Include)+len(options.Exclude) > 0 {
+		return nil, fmt.Errorf("--include and --exclude select the files of a directory, but %s is not one", name)
+	}
+	if options.Format != "" && !slices.Contains(ListFormats(), options.Format) {
+		return nil, fmt.Errorf("format is %q; expected one of %s", options.Format, strings.Join(ListFormats(), ", "))
+	}
 	information, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -96,18 +98,31 @@ func newFileSource(file *os.File, name, keyPrefix string) (source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the descriptor of %s: %w", name, err)
 	}
-	return &fileSource{os.NewFile(uintptr(descriptor), name), information.Size(), name, keyPrefix}, nil
+	return &fileSource{os.NewFile(uintptr(descriptor), name), information.Size(), name, options.Format, options.Prefix}, nil
 }
 
 func (s *fileSource) Close() error { return s.file.Close() }
 
-func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Seq2[*pair, error] {
+func (s *fileSource) readPairs(ctx context.Context, digest, messages io.Writer) iter.Seq2[*pair, error] {
 	return func(yield func(*pair, error) bool) {
 		isInsideExport := false
+		var ignored kvjson.MemberPolicy
+		var checker exportChecker
+		if foreignDecoders[s.format] != nil {
+			fmt.Fprint(digest, s.format)
+		}
 		for parsed, err := range pipeline.MapInOrder(ctx, s.splitRecords, runtime.GOMAXPROCS(0), s.prepareParse) {
+			if err == nil {
+				err = checker.checkPair(parsed)
+			}
 			if err != nil {
 				yield(nil, fmt.Errorf("%s: %w", s.name, err))
 				return
+			}
+			for _, name := range parsed.ignoredNames {
+				if ignored.AddIgnoredName(name) {
+					fmt.Fprintln(messages, kvjson.FormatIgnoredName(name))
+				}
 			}
 			_, _ = digest.Write(binary.LittleEndian.AppendUint64(nil, parsed.checksum)) // a hash never fails
 			switch {
@@ -122,66 +137,19 @@ func (s *fileSource) readPairs(ctx context.Context, digest, _ io.Writer) iter.Se
 		}
 		if isInsideExport {
 			yield(nil, fmt.Errorf("%s is a truncated export: its last line is missing; to import it anyway, remove its first line", s.name))
+		} else if err := checker.checkEnd(); err != nil {
+			yield(nil, fmt.Errorf("%s: %w", s.name, err))
 		}
 	}
 }
 
 func (s *fileSource) prepareParse(record rawRecord) pipeline.Job[*pair] {
 	return pipeline.Job[*pair]{SizeBytes: int64(len(record.text)), Run: func() (*pair, error) {
-		parsed, err := parsePair(record.text, s.keyPrefix)
+		parsed, err := parsePair(record.text, s.format, s.keyPrefix)
 		if err != nil {
 			return nil, s.newLineError(record.offset, err)
 		}
 		parsed.checksum = xxhash.Sum64(record.text)
 		return parsed, nil
 	}}
-}
-
-// directorySource has a key for each regular file. It follows no symbolic link, so it reads nothing outside the tree.
-type directorySource struct {
-	root, keyPrefix string
-}
-
-func (s *directorySource) Close() error { return nil }
-
-func (s *directorySource) readPairs(ctx context.Context, digest, messages io.Writer) iter.Seq2[*pair, error] {
-	return func(yield func(*pair, error) bool) {
-		err := filepath.WalkDir(s.root, func(path string, entry fs.DirEntry, err error) error {
-			if err := errors.Join(err, ctx.Err()); err != nil || entry.IsDir() {
-				return err
-			}
-			if !entry.Type().IsRegular() {
-				fmt.Fprintf(messages, "skipping %s: not a regular file\n", display.Quote(path))
-				return nil
-			}
-			next, err := s.describeFile(path, entry, digest)
-			if err == nil && !yield(next, nil) {
-				return filepath.SkipAll
-			}
-			return err
-		})
-		if err != nil {
-			yield(nil, err)
-		}
-	}
-}
-
-func (s *directorySource) describeFile(path string, entry fs.DirEntry, digest io.Writer) (*pair, error) {
-	information, err := entry.Info()
-	if err != nil {
-		return nil, err
-	}
-	relativePath, err := filepath.Rel(s.root, path)
-	if err != nil {
-		return nil, err
-	}
-	next := &pair{
-		key: s.keyPrefix + filepath.ToSlash(relativePath), path: path, sizeBytes: information.Size(),
-		options: client.PutOptions{ContentType: mime.TypeByExtension(filepath.Ext(path))},
-	}
-	if err := next.checkLimits(); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	fmt.Fprintf(digest, "%q %d\n", next.key, next.sizeBytes)
-	return next, nil
 }

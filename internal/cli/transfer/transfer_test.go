@@ -211,7 +211,7 @@ func TestLargeRecordsRoundTrip(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, map[string]string{valueMember: value}, gateway.getValues())
 	}
-	parsed, err := parsePair([]byte(`{"key":"k","metadata":{"a":1,"value":"inner"},"expiration":1999999999.5,"value":"`+large+`"}`), "")
+	parsed, err := parsePair([]byte(`{"key":"k","metadata":{"a":1,"value":"inner"},"expiration":1999999999.5,"value":"`+large+`"}`), "", "")
 	require.NoError(t, err)
 	require.Equal(t, large, string(parsed.value))
 	require.Equal(t, client.PutOptions{Metadata: []byte(`{"a":1,"value":"inner"}`), ExpiresAt: 2000000000}, parsed.options)
@@ -262,7 +262,7 @@ func TestRecordsParseAsInTheStandardLibrary(t *testing.T) {
 		if err == nil && standard.IsBase64 {
 			expected, err = base64.StdEncoding.DecodeString(*standard.Value)
 		}
-		parsed, parseErr := parsePair(encoded, "")
+		parsed, parseErr := parsePair(encoded, "", "")
 		require.Equal(t, err == nil, parseErr == nil, "format is %q, errors are %v and %v", format, err, parseErr)
 		if err == nil {
 			require.Equal(t, expected, parsed.value, "format is %q", format)
@@ -278,7 +278,7 @@ func TestLargeRecordsMustBeUTF8(t *testing.T) {
 	}
 	for _, format := range formats {
 		for character := utf8.RuneSelf; character <= 0xff; character++ {
-			_, err := parsePair(fmt.Appendf(nil, format, filler, []byte{byte(character)}), "")
+			_, err := parsePair(fmt.Appendf(nil, format, filler, []byte{byte(character)}), "", "")
 			require.ErrorContains(t, err, "the text is not UTF-8", "format is %q and character is %#x", format, character)
 		}
 	}
@@ -364,7 +364,7 @@ func TestImportDirectoryStaysInsideTree(t *testing.T) {
 	parent := t.TempDir()
 	root := filepath.Join(parent, "site")
 	require.NoError(t, os.MkdirAll(filepath.Join(root, "css"), 0o700))
-	for path, content := range map[string]string{"site/css/a.css": "a", "site/.empty": "", "outside": "secret"} {
+	for path, content := range map[string]string{"site/css/a.css": "a", "site/empty": "", "outside": "secret"} {
 		require.NoError(t, os.WriteFile(filepath.Join(parent, path), []byte(content), 0o600))
 	}
 	require.NoError(t, os.Symlink("../outside", filepath.Join(root, "link")))
@@ -374,7 +374,7 @@ func TestImportDirectoryStaysInsideTree(t *testing.T) {
 	options.Prefix, options.Messages = "www/", &messages
 	_, err := Import(t.Context(), tenant, options)
 	require.NoError(t, err)
-	require.Equal(t, map[string]string{"www/css/a.css": "a", "www/.empty": ""}, gateway.getValues())
+	require.Equal(t, map[string]string{"www/css/a.css": "a", "www/empty": ""}, gateway.getValues())
 	require.Contains(t, messages.String(), "link: not a regular file")
 }
 
