@@ -179,6 +179,8 @@ func newRestoreCommand() *cobra.Command {
 	flags.BoolVar(&options.IsMerge, "merge", false, "also write to a tenant that has the name of a saved one, but another origin")
 	flags.BoolVar(&options.RestoresTokens, "tokens", false, "restore the tenants' tokens, even those revoked since the backup")
 	flags.BoolVar(&options.RestoresAdminTokens, "admin-tokens", false, "restore the admin tokens, even those revoked since the backup")
+	flags.BoolVar(&options.IsRestart, "restart", false, "after an incomplete run, start from the beginning, also over later writes")
+	flags.BoolVar(&options.PutsUnknown, "put-unknown", false, "after an interruption, also put the keys whose outcome is unknown")
 	flags.IntVar(&options.PartCount, "parts", 1, "number of processes that share the restore")
 	flags.IntVar(&options.Part, "part", 1, "number of this process among them")
 	command.MarkFlagsRequiredTogether("parts", "part")

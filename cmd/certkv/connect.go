@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -65,9 +66,21 @@ func newAPICommand[Client interface{ Close() }](
 			return err
 		}
 		defer call.client.Close()
-		return run(call)
+		return addRetryAdvice(command, run(call))
 	}
 	return command
+}
+
+// addRetryAdvice ends an unknown outcome's message with its token, if the command can repeat its write.
+func addRetryAdvice(command *cobra.Command, err error) error {
+	switch unknown, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); {
+	case !isUnknown || command.Flags().Lookup("retry-token") == nil:
+		return err
+	case unknown.IsFinal:
+		return fmt.Errorf("%w; no repetition can tell the outcome, so read the key", err)
+	default:
+		return fmt.Errorf("%w; to repeat the write without a second effect, add --retry-token=%s", err, unknown.RetryToken)
+	}
 }
 
 // show returns a function that writes the result of an API call as a table or as JSON, or passes its error on.

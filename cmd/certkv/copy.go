@@ -34,7 +34,7 @@ func newRenewExpiryCommand() *cobra.Command {
 	flags.Var((*timeToLive)(&options.TTL), "ttl", ttlUsage)
 	flags.Var((*unixTime)(&options.ExpiresAt), "expires-at", expiresAtUsage)
 	flags.Var(keyVersion{&options.IfVersion}, "if-version", ifVersionUsage)
-	flags.StringVar(&options.IdempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
+	addRepetitionFlags(command, &options.IdempotencyKey, &options.RetryToken)
 	command.MarkFlagsOneRequired("ttl", "expires-at")
 	return command
 }

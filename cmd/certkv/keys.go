@@ -16,11 +16,16 @@ import (
 )
 
 const (
-	ttlUsage            = "time until the key expires, such as 90 (seconds) or 12h"
-	expiresAtUsage      = "when the key expires, in RFC 3339 or Unix seconds"
-	ifVersionUsage      = "fail unless the key has this version"
-	idempotencyKeyUsage = "makes a repetition within 60 s of the first start take effect once (default: random)"
+	ttlUsage       = "time until the key expires, such as 90 (seconds) or 12h"
+	expiresAtUsage = "when the key expires, in RFC 3339 or Unix seconds"
+	ifVersionUsage = "fail unless the key has this version"
 )
+
+func addRepetitionFlags(command *cobra.Command, idempotencyKey, retryToken *string) {
+	flags := command.Flags()
+	flags.StringVar(idempotencyKey, "idempotency-key", "", "makes a repetition within 60 s of the first start take effect once (default: random)")
+	flags.StringVar(retryToken, "retry-token", "", "repeats a write that has printed this token, at any time without a second effect")
+}
 
 func newPutCommand() *cobra.Command {
 	var options client.PutOptions
@@ -47,7 +52,7 @@ func addPutFlags(command *cobra.Command, options *client.PutOptions, metadata *s
 	flags.Var((*unixTime)(&options.ExpiresAt), "expires-at", expiresAtUsage)
 	flags.Var(keyVersion{&options.IfVersion}, "if-version", ifVersionUsage)
 	flags.BoolVar(&options.IfAbsent, "if-absent", false, "fail if the key exists")
-	flags.StringVar(&options.IdempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
+	addRepetitionFlags(command, &options.IdempotencyKey, &options.RetryToken)
 	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
 }
 
@@ -107,7 +112,7 @@ func newDeleteCommand() *cobra.Command {
 		return call.confirm(call.client.Delete(call.ctx, call.arguments[0], &options), "Deleted %q.", call.arguments[0])
 	})
 	command.Flags().Var(keyVersion{&options.IfVersion}, "if-version", ifVersionUsage)
-	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", idempotencyKeyUsage)
+	addRepetitionFlags(command, &options.IdempotencyKey, &options.RetryToken)
 	return command
 }
 

@@ -84,7 +84,9 @@ func (c *cluster) restoreBackup(repository *backup.Repository, options backup.Re
 func openRepository(t *testing.T, location string, requestsPerSecond int64) *backup.Repository {
 	store, err := objectstore.Open(location)
 	require.NoError(t, err)
-	repository, err := backup.OpenOrInitialize(t.Context(), store, backup.Options{Messages: io.Discard, RequestsPerSecond: requestsPerSecond})
+	repository, err := backup.OpenOrInitialize(t.Context(), store, backup.Options{
+		Messages: io.Discard, RequestsPerSecond: requestsPerSecond, CheckpointDirectory: t.TempDir(),
+	})
 	require.NoError(t, err)
 	return repository
 }

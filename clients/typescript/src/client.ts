@@ -90,7 +90,7 @@ export class Client {
     const headers = buildPutHeaders(options);
     headers["X-Content-Hash"] = await computeHash(body);
     const readResponse = async (response: Response) => parsePutResult((await response.json()) as PutResultJson);
-    return this.#transport.sendCall({ method: "PUT", target, headers, body, signal: options.signal, readResponse });
+    return this.#transport.sendCall({ method: "PUT", target, headers, body, signal: options.signal, retryToken: options.retryToken, readResponse });
   }
 
   /** Copies the value, and the content type and metadata unless options set them. Returns null if sourceKey is absent. */
@@ -113,6 +113,7 @@ export class Client {
       method,
       target: buildKeyTarget(key, { ...source, ...buildExpiryParameters(options) }),
       headers: buildPutHeaders(options),
+      retryToken: options.retryToken,
       signal: options.signal,
       readResponse: async (response) => {
         const { version, expiresAt } = parsePutResult((await response.json()) as PutResultJson);
@@ -150,7 +151,8 @@ export class Client {
   /** Succeeds for an absent key too. */
   async delete(key: string, options: WriteOptions = {}): Promise<void> {
     const headers = buildWriteHeaders(options);
-    return this.#transport.sendCall({ method: "DELETE", target: buildKeyTarget(key), headers, signal: options.signal, readResponse: async () => {} });
+    const { signal, retryToken } = options;
+    return this.#transport.sendCall({ method: "DELETE", target: buildKeyTarget(key), headers, signal, retryToken, readResponse: async () => {} });
   }
 
   /** Yields, in byte order and exactly once, every key that exists for the whole scan, except those that a delimiter groups. */

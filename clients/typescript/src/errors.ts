@@ -34,15 +34,19 @@ export class UnavailableError extends CertkvError {
   override name = "UnavailableError";
 }
 
-/** The write may have taken effect, or still may. A repeat with `idempotencyKey` within 60 s is safe. */
+/** The write may have taken effect, or still may. A repetition with `retryToken` has no second effect. */
 export class OutcomeUnknownError extends CertkvError {
   override name = "OutcomeUnknownError";
+  /** Whether the write's deadline has passed and the store has no result, so that no repetition can succeed. */
+  readonly isFinal: boolean;
 
   constructor(
     readonly idempotencyKey: string,
     cause: unknown,
+    readonly retryToken: string,
   ) {
     super(`the outcome of the write is unknown: ${String(cause)}`, { cause });
+    this.isFinal = cause instanceof ApiError && cause.code === "deadline_expired";
   }
 }
 

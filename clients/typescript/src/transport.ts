@@ -3,6 +3,7 @@ import { Batcher } from "./batch.js";
 import { DEADLINE_HEADER, DeadlineCache, mayReplaceDeadline, NO_DEADLINE } from "./deadline.js";
 import { ApiError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "./errors.js";
 import type { Attempt } from "./frame.js";
+import { decodeRetryToken, encodeRetryToken, UnknownCalls } from "./repetition.js";
 import type { Resumption } from "./resume.js";
 import type { ClientOptions } from "./types.js";
 
@@ -28,6 +29,8 @@ export interface Call<Result> {
   headers?: Record<string, string>;
   body?: Uint8Array<ArrayBuffer>;
   signal?: AbortSignal | undefined;
+  /** Makes a write the repetition of an earlier call. */
+  retryToken?: string | undefined;
   resumption?: Resumption;
   /** Returns the result for a 404 of the store. Without it, 404 is an error. */
   handleAbsent?: () => Result;
@@ -44,6 +47,7 @@ export class Transport {
   readonly #batchers: Batcher[];
   readonly #onRetry: ClientOptions["onRetry"];
   readonly #deadlines = new DeadlineCache();
+  readonly #unknownCalls = new UnknownCalls();
   readonly #gateways: GatewaySelector;
 
   constructor(options: ClientOptions) {
@@ -64,14 +68,20 @@ export class Transport {
 
   async sendCall<Result>(call: Call<Result>): Promise<Result> {
     let deadline = performance.now() + this.#retryTimeoutMs;
-    const idempotencyKey = call.headers?.["Idempotency-Key"] ?? null;
+    let idempotencyKey = call.headers?.["Idempotency-Key"] ?? null;
+    const retryToken = call.retryToken ?? (idempotencyKey === null ? undefined : this.#unknownCalls.findToken(call.target, idempotencyKey));
     // An invalid header value throws here, and not inside an attempt.
     const headers = new Headers({ ...call.headers, Authorization: this.#authorization });
-    if (idempotencyKey !== null) {
+    if (retryToken !== undefined) {
+      const identity = decodeRetryToken(retryToken);
+      idempotencyKey = identity.idempotencyKey;
+      headers.set("Idempotency-Key", idempotencyKey);
+      headers.set(DEADLINE_HEADER, identity.deadline);
+    } else if (idempotencyKey !== null) {
       headers.set(DEADLINE_HEADER, await this.#chooseDeadline(call));
     }
     let rank = this.#gateways.chooseFirstRank();
-    let mayHaveTakenEffect = false;
+    let mayHaveTakenEffect = retryToken !== undefined;
     for (let attemptCount = 1; ; attemptCount++) {
       call.signal?.throwIfAborted();
       const attempt = { retryAfterMs: 0 };
@@ -98,11 +108,17 @@ export class Transport {
         }
         // A retry gets the stored result of an earlier attempt, so a failed precondition or an absent source is final.
         if (idempotencyKey !== null && mayHaveTakenEffect && !(error instanceof ApiError && error.isStoredResult)) {
-          throw new OutcomeUnknownError(idempotencyKey, error);
+          throw this.#recordUnknownOutcome(call, idempotencyKey, headers, error);
         }
         throw isRetryable ? new UnavailableError(`${call.method} failed after ${attemptCount} attempts: ${String(error)}`, { cause: error }) : error;
       }
     }
+  }
+
+  #recordUnknownOutcome(call: Call<unknown>, idempotencyKey: string, headers: Headers, cause: unknown): OutcomeUnknownError {
+    const retryToken = encodeRetryToken({ idempotencyKey, deadline: headers.get(DEADLINE_HEADER)! });
+    this.#unknownCalls.addCall(call.target, idempotencyKey, retryToken);
+    return new OutcomeUnknownError(idempotencyKey, cause, retryToken);
   }
 
   /** Returns the deadline of a write's first attempt. */

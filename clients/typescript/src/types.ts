@@ -32,8 +32,13 @@ export interface WriteOptions extends RequestOptions {
   ifVersion?: string;
   /** Write only if the key is absent. */
   ifAbsent?: boolean;
-  /** Makes a repeated call within 60 s take effect once. Default: random for each call. */
+  /**
+   * The write takes effect once if this client repeats it within 60 s of an OutcomeUnknownError, or any client within
+   * 60 s of its start. Default: random for each call.
+   */
   idempotencyKey?: string;
+  /** From the last OutcomeUnknownError of the same write. Repeats it in any process and at any time without a second effect. */
+  retryToken?: string;
 }
 
 export interface PutOptions extends WriteOptions {

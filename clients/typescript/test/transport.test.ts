@@ -75,6 +75,22 @@ test("a refusal does not resolve an unknown outcome", async () => {
   }
 });
 
+test("a repeated call keeps the first deadline, by its token or within one client", async () => {
+  const refuseDeadline = (code: string, next: string) => replyWithError(409, { "X-Certkv-Error": code, "X-Write-Deadline": next });
+  const first = createMockClient([refuseDeadline("deadline_required", "first"), replyWithError(504), refuseDeadline("deadline_expired", "second")], { retryTimeoutMs: 0 });
+  const { idempotencyKey, retryToken, isFinal }: OutcomeUnknownError = await first.client.put("k", "").catch((error) => error);
+  assert.equal(isFinal, false);
+  const expected = { name: "OutcomeUnknownError", idempotencyKey, retryToken, isFinal: true };
+  await assert.rejects(first.client.put("k", "", { idempotencyKey }), expected);
+  const second = createMockClient([refuseDeadline("deadline_expired", "second")]);
+  await assert.rejects(second.client.put("k", "", { retryToken }), expected);
+  await assert.rejects(second.client.delete("k", { retryToken }), expected);
+  await assert.rejects(second.client.copy("source", "k", { retryToken }), expected);
+  await assert.rejects(second.client.delete("k", { retryToken: retryToken.slice(0, -3) }), /expected the whole token/);
+  const repetitions = [...first.requests.slice(2), ...second.requests];
+  assert.deepEqual(repetitions.map(({ headers }) => [headers.get("Idempotency-Key"), headers.get("X-Write-Deadline")]), Array(4).fill([idempotencyKey, "first;repeated"]));
+});
+
 test("refusals alone leave the write without effect", async () => {
   await assert.rejects(createMockClient([replyWithError(503)], { retryTimeoutMs: 100 }).client.put("k", ""), UnavailableError);
   await assert.rejects(createMockClient([replyWithError(504), replyWithError(412)]).client.put("k", ""), PreconditionFailedError);

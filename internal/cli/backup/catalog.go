@@ -153,12 +153,13 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 				created = append(created, &wire.TenantDelta{Tenants: []*wire.Tenant{tenant}})
 			}
 		}
+		r.hasCreatedTenant = len(created) > 0
 		err = importDirectories(ctx, cluster, created)
 	}
 	if err != nil {
 		return nil, err
 	}
-	r.tenantNames = map[uint64]string{}
+	r.clusterID, r.tenantNames = current.ClusterID, map[uint64]string{}
 	for _, tenant := range directory.Tenants {
 		r.tenantNames[tenant.Id] = tenant.Name
 	}

@@ -27,7 +27,7 @@ func newRestorableFixture(t *testing.T) *fixture {
 func (f *fixture) restoreValues(id string) (map[string]string, error) {
 	restored := map[string]string{}
 	f.gateway.edit(func() { f.gateway.values = restored })
-	_, err := f.repository.Restore(f.t.Context(), f.cluster, RestoreOptions{BackupID: id, Part: 1, PartCount: 1})
+	_, err := f.repository.Restore(f.t.Context(), f.cluster, RestoreOptions{BackupID: id, IsRestart: true, Part: 1, PartCount: 1})
 	f.gateway.edit(func() { f.gateway.values = nil })
 	return restored, err
 }

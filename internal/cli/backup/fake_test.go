@@ -114,7 +114,7 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	f.cluster.Keys, err = client.New(config)
 	require.NoError(t, err)
-	f.repository, err = OpenOrInitialize(t.Context(), store, Options{Messages: io.Discard, ScratchDirectory: t.TempDir()})
+	f.repository, err = OpenOrInitialize(t.Context(), store, Options{Messages: io.Discard, ScratchDirectory: t.TempDir(), CheckpointDirectory: t.TempDir()})
 	require.NoError(t, err)
 	return f
 }

@@ -40,6 +40,8 @@ var errUndecodable = errors.New("damaged, or from a later release")
 type Options struct {
 	// ScratchDirectory receives the temporary index of bodies. Empty selects the system's.
 	ScratchDirectory string
+	// CheckpointDirectory replaces the user's cache directory as the location of a restore's checkpoint.
+	CheckpointDirectory string
 	// BytesPerSecond limits the values that are copied or verified, and RequestsPerSecond the requests to the
 	// cluster. 0 means no limit.
 	BytesPerSecond, RequestsPerSecond int64

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/cli/checkpoint"
 	"github.com/corvane/certkv/internal/cli/pipeline"
 	"github.com/corvane/certkv/internal/cluster/body"
 )
@@ -32,6 +32,8 @@ type RestoreOptions struct {
 	// IsMerge permits writing to a tenant that has only the name of the saved one.
 	IsMerge                             bool
 	RestoresTokens, RestoresAdminTokens bool
+	// IsRestart discards the progress of an incomplete run, and PutsUnknown repeats its puts with an unknown outcome.
+	IsRestart, PutsUnknown bool
 	// Part, from 1 to PartCount, selects this process's share of the keys.
 	Part, PartCount int
 }
@@ -64,14 +66,19 @@ type RestoreSummary struct {
 
 type restoreRun struct {
 	RestoreOptions
-	repository  *Repository
-	cluster     Cluster
-	targetIDs   map[uint64]uint64
-	index       *bodyIndex
-	tenantNames map[uint64]string // in the cluster, by saved id
-	lost        lostBodies
-	meter       *meter
-	summary     RestoreSummary
+	repository       *Repository
+	cluster          Cluster
+	targetIDs        map[uint64]uint64
+	index            *bodyIndex
+	tenantNames      map[uint64]string // in the cluster, by saved id
+	lost             lostBodies
+	meter            *meter
+	summary          RestoreSummary
+	clusterID        string
+	checkpoint       *checkpoint.Checkpoint
+	hasCreatedTenant bool
+	// changedCount and unknownCount count the keys that were not put because of an earlier run.
+	changedCount, unknownCount int64
 }
 
 type plannedPut struct {
@@ -79,15 +86,21 @@ type plannedPut struct {
 	tenant *client.Client
 	// replacedVersion is nil if the key is absent.
 	replacedVersion *uint64
+	// isRepair means that the key has the saved content, whose copies may be lost. Such a put undoes no write.
+	isRepair bool
+	// index is that in the checkpoint. skippedRanges are the indexes since the previous put that need none.
+	index         int64
+	skippedRanges []indexRange
 
-	value    []byte
-	hasValue bool
-	isEqual  bool
-	err      error
+	isExpired bool
+	value     []byte
+	hasValue  bool
+	isEqual   bool
+	err       error
 }
 
-// Restore writes the keys of a backup to cluster with conditional puts. It deletes nothing, and a repeated call
-// writes only what is still missing.
+// Restore writes the keys of a backup to cluster with conditional puts. It deletes nothing, and a call that
+// continues an incomplete one repeats no put that may have taken effect.
 func (r *Repository) Restore(ctx context.Context, cluster Cluster, options RestoreOptions) (*RestoreSummary, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -110,15 +123,29 @@ func (r *Repository) Restore(ctx context.Context, cluster Cluster, options Resto
 	if err := run.findLostBodies(ctx); err != nil {
 		return nil, err
 	}
-	if err := run.restoreKeys(ctx, backup); err != nil {
+	if err := run.openCheckpoint(backup); err != nil {
 		return nil, err
 	}
-	run.summary.Summary = run.meter.buildSummary(backup.ID)
-	if count := run.meter.failureCount.Load(); count > 0 {
-		return nil, fmt.Errorf("the restore is incomplete, with %d failures and %d restored keys, and restored no token; if a prune ran meanwhile, repeat it",
-			count, run.summary.ValueCount)
+	if err := run.restoreAndCheck(ctx, backup); err != nil {
+		return nil, errors.Join(err, run.checkpoint.Close())
 	}
-	return &run.summary, run.restoreTokens(ctx, backup)
+	run.summary.Summary = run.meter.buildSummary(backup.ID)
+	return &run.summary, errors.Join(run.checkpoint.Remove(), run.checkSelection(ctx, backup))
+}
+
+func (r *restoreRun) restoreAndCheck(ctx context.Context, backup *Backup) error {
+	if err := r.restoreKeys(ctx, backup); err != nil {
+		return err
+	}
+	err := r.checkWithheldKeys()
+	if count := r.meter.failureCount.Load(); count > 0 {
+		err = errors.Join(fmt.Errorf("the restore is incomplete, with %d failures and %d restored keys, and restored no token; "+
+			"if a prune ran meanwhile, repeat it", count, r.meter.valueCount.Load()), err)
+	}
+	if err != nil {
+		return err
+	}
+	return r.restoreTokens(ctx, backup)
 }
 
 func (r *restoreRun) restoreKeys(ctx context.Context, backup *Backup) error {
@@ -136,8 +163,13 @@ func (r *restoreRun) restoreKeys(ctx context.Context, backup *Backup) error {
 	var window pipeline.Window
 	preparePut := func(put *plannedPut) pipeline.Job[*plannedPut] {
 		r.meter.waitForRate(ctx, 1, put.Size)
+		startErr := r.startPut(put)
 		return pipeline.Job[*plannedPut]{SizeBytes: getRequestWeight(put.Size), Run: func() (*plannedPut, error) {
-			put.err = window.SendRequest(ctx, put.Size, func() error { return put.send(ctx) })
+			if startErr != nil {
+				return nil, startErr
+			}
+			// A put that was abandoned would have an unknown outcome, so those in flight run to their end.
+			put.err = window.SendRequest(ctx, put.Size, func() error { return r.sendOnce(context.WithoutCancel(ctx), put) })
 			put.value = nil // The plan of the chunk outlives the put.
 			return put, nil
 		}}
@@ -156,34 +188,31 @@ func (r *restoreRun) restoreKeys(ctx context.Context, backup *Backup) error {
 // planChunks yields the puts of each chunk of this part.
 func (r *restoreRun) planChunks(ctx context.Context, backup *Backup) iter.Seq2[[]*plannedPut, error] {
 	return func(yield func([]*plannedPut, error) bool) {
+		var firstIndex int64
+		var skipped []indexRange
 		for index, source := range backup.chunks {
-			if index%r.PartCount == r.Part-1 && r.hasSelectedTenant(source) && !yield(r.planChunk(ctx, source)) {
+			if !r.isOwnChunk(index) || !r.hasSelectedTenant(source) {
+				continue
+			}
+			heads, err := r.readSelectedHeads(ctx, source)
+			if errors.Is(err, errUndecodable) {
+				r.meter.reportFailure("up to %d keys were not restored: %v", maxChunkHeadCount, err)
+				firstIndex += maxChunkHeadCount
+				continue
+			}
+			var puts []*plannedPut
+			if err == nil {
+				puts, err = r.planChunk(ctx, source, heads)
+			}
+			if skipped = assignIndexes(puts, heads, firstIndex, skipped); !yield(puts, err) {
 				return
 			}
+			firstIndex += maxChunkHeadCount
 		}
 	}
 }
 
-func (r *restoreRun) hasSelectedTenant(source chunk) bool {
-	for tenantID := range r.targetIDs {
-		if source.FirstTenantID <= tenantID && tenantID <= source.LastTenantID {
-			return true
-		}
-	}
-	return false
-}
-
-func (r *restoreRun) planChunk(ctx context.Context, source chunk) ([]*plannedPut, error) {
-	heads, err := r.index.readHeads(ctx, source)
-	if errors.Is(err, errUndecodable) {
-		r.meter.reportFailure("up to %d keys were not restored: %v", maxChunkHeadCount, err)
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	heads = slices.DeleteFunc(heads, func(saved head) bool {
-		return r.targetIDs[saved.TenantID] == 0 || !strings.HasPrefix(saved.Key, r.Prefix)
-	})
+func (r *restoreRun) planChunk(ctx context.Context, source chunk, heads []head) ([]*plannedPut, error) {
 	r.meter.keyCount.Add(int64(len(heads)))
 	var puts []*plannedPut
 	for len(heads) > 0 {
@@ -221,9 +250,9 @@ func (r *restoreRun) planTenant(ctx context.Context, heads []head, listing clien
 		case current.Key != saved.Key:
 			puts = append(puts, &plannedPut{head: saved, tenant: tenant})
 		case isEqual && !r.lost.mayContain(current.Hash):
-			equal = append(equal, &plannedPut{head: saved, tenant: tenant, replacedVersion: new(current.Version)})
+			equal = append(equal, &plannedPut{head: saved, tenant: tenant, replacedVersion: new(current.Version), isRepair: true})
 		case isEqual || r.IsOverwrite:
-			puts = append(puts, &plannedPut{head: saved, tenant: tenant, replacedVersion: new(current.Version)})
+			puts = append(puts, &plannedPut{head: saved, tenant: tenant, replacedVersion: new(current.Version), isRepair: isEqual})
 		default:
 			r.summary.KeptCount++
 		}
@@ -255,17 +284,17 @@ func (r *restoreRun) loadValues(ctx context.Context, batch []*plannedPut) error 
 
 var errValueDamaged = errors.New("its value is missing or damaged in the repository")
 
-func (p *plannedPut) send(ctx context.Context) error {
+// send takes options with only the fields for a repetition.
+func (p *plannedPut) send(ctx context.Context, options client.PutOptions) error {
 	if !p.hasValue {
 		return errValueDamaged
 	}
-	_, err := p.tenant.Put(ctx, p.Key, p.value, &client.PutOptions{
-		ContentType: p.ContentType, Metadata: []byte(p.Metadata), ExpiresAt: p.ExpiresAt,
-		IfVersion: p.replacedVersion, IfAbsent: p.replacedVersion == nil,
-	})
+	options.ContentType, options.Metadata, options.ExpiresAt = p.ContentType, []byte(p.Metadata), p.ExpiresAt
+	options.IfVersion, options.IfAbsent = p.replacedVersion, p.replacedVersion == nil
+	_, err := p.tenant.Put(ctx, p.Key, p.value, &options)
 	if errors.Is(err, client.ErrPreconditionFailed) && p.replacedVersion != nil { // The listed version may have expired or been deleted.
-		p.replacedVersion = nil
-		return p.send(ctx)
+		p.replacedVersion, options.RetryToken = nil, ""
+		return p.send(ctx, options)
 	}
 	if errors.Is(err, client.ErrPreconditionFailed) {
 		return cmp.Or(p.compareConflict(ctx), err)
@@ -282,7 +311,18 @@ func (p *plannedPut) compareConflict(ctx context.Context) error {
 }
 
 func (r *restoreRun) recordOutcome(put *plannedPut) error {
-	switch {
+	switch isUnknown := errors.Is(put.err, errEarlierPutUnknown); {
+	case put.isExpired:
+		r.summary.ExpiredCount++
+	case isUnknown || errors.Is(put.err, errChangedAfterRestore):
+		if isUnknown {
+			r.unknownCount++
+		} else {
+			r.changedCount++
+		}
+		if isUnknown || r.changedCount <= maxReportedFailureCount {
+			r.meter.printMessage("key %q of tenant %q was not put: %v", put.Key, r.tenantNames[put.TenantID], put.err)
+		}
 	case put.err == nil:
 		r.meter.countValue(int(put.Size))
 	case put.isEqual:

@@ -3,11 +3,14 @@ package backup
 import (
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/body"
 )
@@ -65,5 +68,80 @@ func TestRestorePutsEqualKeysWhoseBodiesMayBeLost(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, scenario.expectedPutCount, summary.ValueCount, name)
 		require.EqualValues(t, 1, summary.KeptCount, name)
+	}
+}
+
+// failPut makes the gateway answer the puts of key with status.
+func (f *fixture) failPut(key string, status int) (stop func()) {
+	var isStopped atomic.Bool
+	f.routes.HandleFunc("PUT /v1/key", func(writer http.ResponseWriter, request *http.Request) {
+		if isStopped.Load() || request.URL.Query().Get("key") != key {
+			request.URL.Path = "/accepted"
+			f.routes.ServeHTTP(writer, request)
+			return
+		}
+		refuseRequest(writer, status, "planted")
+	})
+	return func() { isStopped.Store(true) }
+}
+
+func TestContinuedRestoreUndoesNoLaterWrite(t *testing.T) {
+	saved := map[string]string{"a-equal": "1", "b-deleted": "2", "c-overwritten": "3", "d-failed": "4"}
+	for _, isOverwrite := range []bool{false, true} {
+		f := newFixture(t)
+		f.createBackup(maps.Clone(saved))
+		f.acceptRestores(admin.MissingList{IsTruncated: true})
+		f.gateway.edit(func() { f.gateway.values = map[string]string{"a-equal": "1"} })
+		stopFailing := f.failPut("d-failed", http.StatusForbidden)
+		options := RestoreOptions{IsOverwrite: isOverwrite, Part: 1, PartCount: 1}
+		_, err := f.repository.Restore(t.Context(), f.cluster, options)
+		require.ErrorContains(t, err, `put key "d-failed"`)
+
+		stopFailing()
+		f.gateway.edit(func() { f.gateway.values = map[string]string{"c-overwritten": "newer"} })
+		for range 2 {
+			_, err = f.repository.Restore(t.Context(), f.cluster, options)
+			require.ErrorContains(t, err, "add --restart")
+			f.gateway.edit(func() {
+				require.Equal(t, map[string]string{"c-overwritten": "newer", "d-failed": "4"}, f.gateway.values)
+			})
+		}
+		options.IsRestart, options.IsOverwrite = true, true
+		_, err = f.repository.Restore(t.Context(), f.cluster, options)
+		require.NoError(t, err)
+		f.gateway.edit(func() { require.Equal(t, saved, f.gateway.values) })
+	}
+}
+
+func TestContinuedRestoreNamesAnUnknownOutcome(t *testing.T) {
+	f := newFixture(t)
+	f.createBackup(map[string]string{"key": "saved"})
+	f.acceptRestores(admin.MissingList{})
+	stopFailing := f.failPut("key", http.StatusGatewayTimeout)
+	f.gateway.edit(func() { clear(f.gateway.values) })
+	options := RestoreOptions{Part: 1, PartCount: 1}
+	_, err := f.repository.Restore(t.Context(), f.cluster, options)
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	_, err = f.repository.Restore(t.Context(), f.cluster, options)
+	require.ErrorContains(t, err, "add --put-unknown")
+
+	stopFailing()
+	options.PutsUnknown = true
+	_, err = f.repository.Restore(t.Context(), f.cluster, options)
+	require.NoError(t, err)
+	f.gateway.edit(func() { require.Equal(t, map[string]string{"key": "saved"}, f.gateway.values) })
+}
+
+func TestRestoreFailsIfNoPartHasAKey(t *testing.T) {
+	f := newFixture(t)
+	backupID := f.createBackup(map[string]string{"users/1": "saved"}).BackupID
+	f.acceptRestores(admin.MissingList{})
+	for _, part := range [][2]int{{1, 1}, {1, 2}, {2, 2}} {
+		options := RestoreOptions{BackupID: backupID, Tenant: "shop", Prefix: "users/", Part: part[0], PartCount: part[1]}
+		_, err := f.repository.Restore(t.Context(), f.cluster, options)
+		require.NoError(t, err)
+		options.Prefix = "user/"
+		_, err = f.repository.Restore(t.Context(), f.cluster, options)
+		require.ErrorContains(t, err, `has no key of tenant "shop" with prefix "user/"`)
 	}
 }

@@ -63,6 +63,8 @@ type change struct {
 	Attempt *Attempt `json:"attempt,omitzero"`
 	Key     string   `json:"key,omitzero"`
 	Version uint64   `json:"version,string,omitzero"`
+	// SkippedEnd, unless 0, finishes the records from Index up to it.
+	SkippedEnd int64 `json:"skipped_end,omitzero"`
 }
 
 func (p *Progress) applyChange(next change) {
@@ -71,7 +73,10 @@ func (p *Progress) applyChange(next change) {
 		p.Pending[next.Index] = *next.Attempt
 		return
 	}
-	delete(p.Pending, next.Index)
+	for index := next.Index; index < min(max(next.Index+1, next.SkippedEnd), p.StartedCount); index++ {
+		delete(p.Pending, index)
+	}
+	p.StartedCount = max(p.StartedCount, next.SkippedEnd)
 	if next.Version == 0 {
 		return
 	}
@@ -110,7 +115,8 @@ type Checkpoint struct {
 	// reservedCount is the index of the first record that needs another save.
 	reservedCount int64
 	savedAt       time.Time
-	savedCount    int64 // current.StartedCount at the last save
+	// recentCount is the number of records that have started since savedAt.
+	recentCount int64
 	// isDisabled means that no file could be created, so the next run is a new one.
 	isDisabled bool
 }
@@ -133,26 +139,36 @@ func Open(options Options) (*Checkpoint, error) {
 		}
 	}
 	c.current = c.Earlier
-	c.current.Pending, c.current.lastIndex, c.savedCount = maps.Clone(c.Earlier.Pending), 0, c.Earlier.StartedCount
+	c.current.Pending, c.current.lastIndex = maps.Clone(c.Earlier.Pending), 0
 	return c, nil
 }
 
-// StartRecord must precede the other calls for index. The indexes of one run must ascend, and omit only finished records.
+// StartRecord must precede the other calls for index. The indexes of one run must ascend; omitted ones keep their state.
 func (c *Checkpoint) StartRecord(index int64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.current.startRecords(index + 1)
+	c.recentCount++
 	if c.isDisabled || index < c.reservedCount && time.Since(c.savedAt) < saveInterval {
 		return nil
 	}
 	// Twice the last interval's records make the reservation outlast the next interval.
-	reservedCount := c.current.StartedCount + max(minReservedCount, 2*(c.current.StartedCount-c.savedCount))
+	reservedCount := c.current.StartedCount + max(minReservedCount, 2*c.recentCount)
 	err := c.file.writeSnapshot(&c.current, reservedCount)
 	if err != nil && c.file.isAbsent() {
 		fmt.Fprintf(c.messages, "after an interruption, this command will start from the beginning: %v\n", err)
 		c.isDisabled, err = true, nil
 	}
-	c.reservedCount, c.savedAt, c.savedCount = reservedCount, time.Now(), c.current.StartedCount
+	c.reservedCount, c.savedAt, c.recentCount = reservedCount, time.Now(), 0
+	return err
+}
+
+// SkipRecords takes the place of StartRecord and FinishRecord for the indexes from start up to end, which need no put.
+func (c *Checkpoint) SkipRecords(start, end int64) error {
+	err := c.StartRecord(start)
+	if err == nil {
+		err = c.recordChange(change{Index: start, SkippedEnd: end})
+	}
 	return err
 }
 

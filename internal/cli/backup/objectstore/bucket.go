@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"os"
@@ -16,6 +17,13 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/corvane/certkv/internal/platform/pace"
+)
+
+const (
+	maxConflictCount = 8
+	conflictBackoff  = 25 * time.Millisecond
 )
 
 type bucketStore struct {
@@ -25,8 +33,17 @@ type bucketStore struct {
 	prefix string
 }
 
-// openBucket takes credentials from the environment only, so it contacts no host but that of location.
+// openBucket takes credentials from the environment only, so it contacts no host but that of location. For AWS and
+// Google, that is the bucket's subdomain of the endpoint, and for AWS in the bucket's region.
 func openBucket(location string, stallTimeout time.Duration) (Store, error) {
+	transport, err := minio.DefaultTransport(true)
+	if err != nil {
+		return nil, err
+	}
+	return openBucketWithTransport(location, newWholeResponseTransport(transport, stallTimeout))
+}
+
+func openBucketWithTransport(location string, transport http.RoundTripper) (Store, error) {
 	address, err := url.Parse(location)
 	if err != nil || address.Scheme != "https" && address.Scheme != "http" || address.User != nil || strings.Trim(address.Path, "/") == "" {
 		return nil, errors.New("the repository's URL is invalid; expected https://HOST/BUCKET/PREFIX, without credentials")
@@ -35,16 +52,16 @@ func openBucket(location string, stallTimeout time.Duration) (Store, error) {
 	if keyID == "" || secret == "" {
 		return nil, fmt.Errorf("repository %s needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment", location)
 	}
-	transport, err := minio.DefaultTransport(address.Scheme == "https")
+	client, err := minio.NewCore(address.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")),
+		Secure: address.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: listingChecker{transport},
+	})
 	if err != nil {
 		return nil, err
 	}
-	client, err := minio.NewCore(address.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: address.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: listingChecker{newWholeResponseTransport(transport, stallTimeout)},
-	})
+	client.SetS3EnableDualstack(strings.Contains(address.Host, ".dualstack.")) // The library's default is true.
 	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/")+"/", "/")
-	return &bucketStore{client, bucket, prefix}, err
+	return &bucketStore{client, bucket, prefix}, nil
 }
 
 // listingChecker refuses a proxy's page in place of a listing, which the library would take for an empty one.
@@ -78,8 +95,14 @@ func (b *bucketStore) Create(ctx context.Context, name string, pieces ...[]byte)
 	content := bytes.Join(pieces, nil)
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(content), int64(len(content)), options)
-	return b.convertError(name, err)
+	for attemptCount := 1; ; attemptCount++ {
+		_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(content), int64(len(content)), options)
+		// S3 asks for a retry when another request for the object interferes. The library makes none.
+		isConflict := minio.ToErrorResponse(err).Code == "ConditionalRequestConflict"
+		if !isConflict || attemptCount == maxConflictCount || !pace.Sleep(ctx, rand.N(conflictBackoff<<attemptCount)) {
+			return b.convertError(name, err)
+		}
+	}
 }
 
 // readObject confirms an absence with a listing, because the library takes any 404, also a proxy's, for NoSuchKey.
