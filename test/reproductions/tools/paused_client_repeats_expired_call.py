@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""A put that is repeated with its --idempotency-key within 60 s of its error must not take effect twice (C9, docs/go-client.md).
+"""A put that is repeated with the retry token of its error must not take effect twice (docs/cli.md).
 
 The command line is paused between the commit of its put and the reply, which is lost. Another client deletes the key. The resumed
 command exits with 5, and is repeated at once. It takes about 7 minutes. With CERTKV_OMIT_TRIGGER=1, the pause is 60 s, not 420 s.
 """
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -35,7 +36,7 @@ def check_repetition():
         listener.settimeout(30)
         arguments = ["put", "key", "value", "--idempotency-key", "call"]
         environment = {"CERTKV_ENDPOINTS": f"http://127.0.0.1:{PROXY_PORT}", "CERTKV_TOKEN": cluster.client.token}
-        process = subprocess.Popen([cluster.binary, *arguments], env=environment, start_new_session=True)
+        process = subprocess.Popen([cluster.binary, *arguments], env=environment, start_new_session=True, stderr=subprocess.PIPE, text=True)
         try:
             with forward_until_commit(listener):
                 process.send_signal(signal.SIGSTOP)
@@ -44,11 +45,13 @@ def check_repetition():
             cluster.run_command("delete", "key")
             time.sleep(PAUSE_SECONDS)
             process.send_signal(signal.SIGCONT)
-            exit_status = process.wait(60)
+            message, exit_status = process.communicate(timeout=60)[1], process.returncode
         finally:
             process.kill()
         require_setup(exit_status == 5, f"the first put has {exit_status=}; expected 5")
-        cluster.run_command(*arguments, check=False)
+        token_arguments = re.findall(r"--retry-token=\S+", message)
+        assert_behavior(token_arguments, f"the error has no retry token: {message}")
+        cluster.run_command(*arguments, *token_arguments, check=False)
         status = cluster.client.get_key("key").status
         require_setup(status in (200, 404), f"the final get has {status=}")
         assert_behavior(status == 404, f"the deleted key has {status=} after an immediate repetition; expected 404")
