@@ -1235,7 +1235,8 @@ components:
         degraded: {type: integer, format: int64}
         unwritable: {type: integer, format: int64}
         moving: {type: integer, format: int64}
-        unconfirmed: {type: integer, format: int64, description: Groups in which a loss can be neither confirmed nor excluded.}
+        unconfirmed: {type: integer, format: int64, description: Groups in which a loss can be neither confirmed nor excluded. While there are any, missing_body_count is a lower bound.}
+        unreadable: {type: integer, format: int64, description: Unconfirmed groups whose bodies only nodes that are down have held.}
     Repair:
       type: object
       required: [backlog_bodies, backlog_bytes, bodies_per_second, bytes_per_second]
@@ -1352,6 +1353,7 @@ components:
       properties:
         hash: {$ref: "#/components/schemas/Hash"}
         copies: {type: array, items: {$ref: "#/components/schemas/Copy"}}
+        unresponsive_nodes: {type: array, items: {type: string}, description: Nodes that may hold a copy but gave no verdict. Empty if `first` has found a copy.}
     Copy:
       type: object
       required: [node, domain]

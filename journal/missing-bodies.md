@@ -51,3 +51,16 @@ The manual asked operators to check `certkv missing` before they removed a node 
 The pass must have a floor above the epoch at which the leader was elected, at or above the last state change of each node of the group, and above the member's last known loss.
 So it lists every put that the stopped node took part in. The floor follows from the state and not from the time of the request, so a repeated request finds the finished
 passes: at 10 million bodies per node they outlast one request. In the fault test, a removal right after an election succeeded within 2 s.
+
+## All holders down during a slow repair
+
+A successor reports on a placement group only after its pass, and a low repair rate queues that pass behind others. With three holders killed and 32 KiB/s,
+the status said "degraded" while gets failed, and `missing` named all 4 surviving nodes as unresponsive (`dead_holders_show_as_degraded`).
+
+| option (reasoned) | verdict |
+|---|---|
+| Make every unconfirmed group critical | Groups are also unconfirmed after a restart of all storage nodes, while gets succeed. |
+| Run the passes of such groups first | It shortens the wait, but a running pass still delays the report. |
+| **Chosen:** a group is *unreadable* if every node that has ever reconciled it is down | The replicated state already has those nodes, so it needs no report. It also counts a group without bodies, until its report. |
+
+A node now counts as unresponsive only after a member has fetched from it in vain. While a group is unconfirmed, the count of missing bodies is shown as a lower bound.

@@ -93,7 +93,10 @@ func (s *Status) listCriticalReasons() reasonList {
 		}
 	}
 	reasons.addIf(len(leaderlessIDs) > 0, "groups %v have no leader, so their keys get 503; %s", leaderlessIDs, remedy)
-	reasons.addIf(s.MissingBodyCount > 0, "%d bodies are missing; `certkv missing` lists their keys", s.MissingBodyCount)
+	reasons.addIf(s.MissingBodyCount > 0, "%s bodies are missing; `certkv missing` lists their keys",
+		FormatMissingCount(s.MissingBodyCount, s.PlacementGroups.Unconfirmed))
+	reasons.addIf(s.PlacementGroups.Unreadable > 0, "all holders of %d placement groups are down, so gets of their values fail; start them",
+		s.PlacementGroups.Unreadable)
 	reasons.addIf(unwritableCount > 0, "%d placement groups are unwritable, so some puts fail; start or add storage nodes", unwritableCount)
 	reasons.addNodes(s.Nodes, "full", func(node Node) bool { return node.IsFull && unwritableCount > 0 })
 	reasons.addNodes(s.Nodes, "out of service after a disk failure; replace the disk", func(node Node) bool { return node.IsDiskFailed })
@@ -118,6 +121,14 @@ func (s *Status) listDegradedReasons() (reasons reasonList) {
 		reasons.addIf(groups.Moving > 0, "%d placement groups are moving", groups.Moving)
 	}
 	return reasons
+}
+
+// FormatMissingCount marks a count of missing bodies as partial while placement groups are unconfirmed.
+func FormatMissingCount(bodyCount uint64, unconfirmedGroupCount int) string {
+	if unconfirmedGroupCount > 0 {
+		return fmt.Sprint("at least ", bodyCount)
+	}
+	return fmt.Sprint(bodyCount)
 }
 
 // joinFirst joins up to limit items, and counts the others.

@@ -26,6 +26,7 @@ func TestEachConditionHasALevelAndAReason(t *testing.T) {
 		{HealthCritical, "start their voters", func(s *Status) { s.Groups[0], s.Nodes[0].State = Group{Voters: []string{"s0", "s1"}}, NodeSuspect }},
 		{HealthCritical, "start their voters", func(s *Status) { s.Groups[0] = Group{Voters: []string{"removed", "s1"}} }},
 		{HealthCritical, "voters are running", func(s *Status) { s.Groups[0], s.Nodes[0].State = Group{Voters: []string{"s0", "s1"}}, NodeRecovering }},
+		{HealthCritical, "all holders of 2 placement groups are down", func(s *Status) { s.PlacementGroups.Unreadable = 2 }},
 		{HealthCritical, "3 bodies are missing", func(s *Status) { s.MissingBodyCount = 3 }},
 		{HealthCritical, "unwritable", func(s *Status) { s.PlacementGroups.Unwritable = 1 }},
 		{HealthCritical, "replace the disk", func(s *Status) { s.Nodes[1].IsDiskFailed = true }},

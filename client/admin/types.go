@@ -141,6 +141,8 @@ type PlacementGroups struct {
 	Moving int `json:"moving"`
 	// Unconfirmed counts the groups in which a loss can be neither confirmed nor excluded. See MissingList.
 	Unconfirmed int `json:"unconfirmed"`
+	// Unreadable counts the unconfirmed groups whose bodies only nodes that are down have held.
+	Unreadable int `json:"unreadable"`
 }
 
 // Repair sums the repair work of all storage nodes.
@@ -254,6 +256,8 @@ type TokenList struct {
 type Location struct {
 	Hash   string `json:"hash"`
 	Copies []Copy `json:"copies"`
+	// UnresponsiveNodes may hold a copy, but gave no verdict. LocateFirst names them only if it finds no copy.
+	UnresponsiveNodes []string `json:"unresponsive_nodes"`
 }
 
 // Copy is a verified copy of a body.
@@ -269,9 +273,9 @@ type MissingList struct {
 	// UnconfirmedGroupCount counts the placement groups for which Keys may be incomplete: a node that is up
 	// does not answer fetches, or no member that is up has reported on the group since its start.
 	UnconfirmedGroupCount int `json:"unconfirmed_group_count"`
-	// UnresponsiveNodes are the nodes that are up and whose answer those groups lack.
+	// UnresponsiveNodes are the nodes of those groups that are up, and have not answered a fetch.
 	UnresponsiveNodes []string `json:"unresponsive_nodes"`
-	// UnconfirmedKeys are missing unless one of UnresponsiveNodes holds their bodies.
+	// UnconfirmedKeys are missing unless a node that has yet to answer holds their bodies.
 	UnconfirmedKeys []MissingKey `json:"unconfirmed_keys"`
 	// IsTruncated is set if Keys or UnconfirmedKeys does not name every affected key.
 	IsTruncated bool `json:"is_truncated"`

@@ -17,6 +17,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/storageclient"
 )
 
 const (
@@ -72,12 +73,12 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 	}
 }
 
-// Locate returns the hash of the key's value, and the nodes that re-hashed their copy for this call.
-func (o *Operation) Locate(key []byte, isFirstOnly bool) (body.Hash, []*wire.Node, error) {
+// Locate returns the hash of the key's value, and the verdicts of the nodes that may hold it.
+func (o *Operation) Locate(key []byte, isFirstOnly bool) (body.Hash, storageclient.Holders, error) {
 	o.LogAdminUse(inflight.KindRead)
 	head, err := o.Reader.GetHead(key)
 	if err != nil {
-		return body.Hash{}, nil, err
+		return body.Hash{}, storageclient.Holders{}, err
 	}
 	o.Task.Detach()
 	return body.Hash(head.Hash), o.gateway.storage.ListHolders(head, isFirstOnly), nil

@@ -56,7 +56,7 @@ func addSummary(table *Table, status *admin.Status) {
 	table.AddRow("nodes", strings.Join(states, ", "))
 	table.AddRow("releases", describeReleases(status))
 	addField("placement groups", admin.FieldPlacementGroups, describePlacementGroups(&status.PlacementGroups))
-	addField("missing bodies", admin.FieldMissingBodyCount, status.MissingBodyCount)
+	addField("missing bodies", admin.FieldMissingBodyCount, admin.FormatMissingCount(status.MissingBodyCount, status.PlacementGroups.Unconfirmed))
 	addField("repair", admin.FieldRepair, fmt.Sprintf("%d bodies (%s) to copy, at %s/s", repair.BacklogBodies, humanize.IBytes(repair.BacklogBytes), humanize.IBytes(uint64(repair.BytesPerSecond))))
 	if status.Settings.IsCollectionPaused {
 		table.AddRow("collection", "paused")
@@ -196,6 +196,9 @@ func AddSettings(table *Table, settings *admin.Settings) {
 // AddLocation shows the verified copies of a body.
 func AddLocation(table *Table, location *admin.Location) {
 	table.AddRow("hash", location.Hash)
+	if len(location.UnresponsiveNodes) > 0 {
+		table.AddRow("unresponsive nodes", strings.Join(location.UnresponsiveNodes, " "))
+	}
 	table.AddRow()
 	table.AddRow("NODE", "DOMAIN")
 	for _, verified := range location.Copies {
@@ -205,7 +208,7 @@ func AddLocation(table *Table, location *admin.Location) {
 
 // AddMissing shows the keys whose body is missing, and those whose body may be.
 func AddMissing(table *Table, list *admin.MissingList) {
-	table.AddRow("missing bodies", list.MissingBodyCount)
+	table.AddRow("missing bodies", admin.FormatMissingCount(list.MissingBodyCount, list.UnconfirmedGroupCount))
 	if list.UnconfirmedGroupCount > 0 {
 		table.AddRow("warning", fmt.Sprintf("%d placement groups have no confirmed copy of some bodies, so more may be missing", list.UnconfirmedGroupCount))
 		table.AddRow("unresponsive nodes", cmp.Or(strings.Join(list.UnresponsiveNodes, " "), "none"))

@@ -33,6 +33,14 @@ func TestStatusShowsNoUnknownFigureAsZero(t *testing.T) {
 	}
 }
 
+func TestStatusMarksAPartialCountOfMissingBodies(t *testing.T) {
+	status := &admin.Status{MissingBodyCount: 7, PlacementGroups: admin.PlacementGroups{Total: 64}}
+	require.Regexp(t, "missing bodies +7", formatStatus(t, status))
+	status.PlacementGroups.Unconfirmed = 1
+	require.Regexp(t, "missing bodies +at least 7", formatStatus(t, status))
+	require.Contains(t, status.ListProblems()[0], "at least 7 bodies are missing")
+}
+
 func TestStatusShowsRatesUnderOnePerSecond(t *testing.T) {
 	output := formatStatus(t, &admin.Status{Traffic: admin.Traffic{ReadsPerSecond: 1234.4, ErrorsPerSecond: 0.1}})
 	require.Contains(t, output, "1234 reads/s, 0 writes/s, 0.1 errors/s")

@@ -17,8 +17,10 @@ const maxMissingBytes = 64 << 20
 type shortfall struct {
 	// nodeIDs are the nodes that lack all of the bodies: the reporter, and then the sources that answered it.
 	nodeIDs []uint32
-	count   uint32
-	hashes  []byte // sorted and concatenated; perhaps fewer than count
+	// askedIDs are the group's nodes that were up at the time of the report.
+	askedIDs []uint32
+	count    uint32
+	hashes   []byte // sorted and concatenated; perhaps fewer than count
 }
 
 // findShortfall returns the position of the newest shortfall whose bodies the node lacks, or -1.
@@ -27,7 +29,8 @@ func (a *audit) findShortfall(nodeID uint32) int {
 }
 
 // recordShortfall keeps the newest shortfalls first, and drops those that report supersedes.
-func (s *Scheduler) recordShortfall(audit *audit, reporterID uint32, report *wire.ReconcileReport) {
+func (s *Scheduler) recordShortfall(index int, reporterID uint32, report *wire.ReconcileReport) {
+	audit, group := &s.audits[index], s.state.Map.PlacementGroups[index]
 	newest := shortfall{nodeIDs: append([]uint32{reporterID}, report.AnsweredNodeIds...), count: report.MissingCount}
 	var retained []shortfall
 	for _, older := range audit.shortfalls {
@@ -42,12 +45,15 @@ func (s *Scheduler) recordShortfall(audit *audit, reporterID uint32, report *wir
 		audit.shortfalls = nil // The reporter has every body.
 		return
 	}
+	newest.askedIDs = slices.DeleteFunc(slices.Concat(group.Members, group.PreviousMembers), s.isDown)
 	if s.missingBytes+len(report.MissingHashes) <= maxMissingBytes {
 		newest.hashes = bytes.Clone(report.MissingHashes)
 		s.missingBytes += len(newest.hashes)
 	}
 	audit.shortfalls = slices.Insert(retained, 0, newest)
 }
+
+func (s *Scheduler) isDown(nodeID uint32) bool { return !s.state.Map.IsUp(nodeID) }
 
 // Bodies is a number of bodies, and the concatenated hashes of those that reports have named.
 type Bodies struct {
@@ -67,7 +73,9 @@ type Losses struct {
 	Unconfirmed Bodies
 	// UnconfirmedGroupCount counts the placement groups with such bodies, and those that no member that is up has reported on.
 	UnconfirmedGroupCount int
-	// UnresponsiveNodeIDs are the nodes of those groups that are up, and have neither answered a fetch nor reported.
+	// UnreadableGroupCount counts those of them whose bodies only nodes that are down have held.
+	UnreadableGroupCount int
+	// UnresponsiveNodeIDs are the nodes of those groups that are up, have not answered a member's fetch, and have not reported.
 	UnresponsiveNodeIDs []uint32
 }
 
@@ -77,15 +85,18 @@ func (s *Scheduler) ListLosses(maxBytes int) (losses Losses) {
 		if len(s.audits[index].shortfalls) == 0 && s.hasCompleteMember(index) {
 			continue
 		}
-		lacking, unresponsiveIDs := s.intersectShortfalls(index)
+		lacking, undecidedIDs := s.intersectShortfalls(index)
 		switch {
 		case lacking.Count == 0 && len(s.audits[index].shortfalls) > 0:
-		case lacking.Count > 0 && len(unresponsiveIDs) == 0:
+		case lacking.Count > 0 && len(undecidedIDs) == 0:
 			losses.Missing.add(lacking, maxBytes)
 		default:
 			losses.Unconfirmed.add(lacking, maxBytes)
 			losses.UnconfirmedGroupCount++
-			losses.UnresponsiveNodeIDs = append(losses.UnresponsiveNodeIDs, unresponsiveIDs...)
+			losses.UnresponsiveNodeIDs = append(losses.UnresponsiveNodeIDs, s.audits[index].selectAsked(undecidedIDs)...)
+			if s.hasLostAllHolders(index) {
+				losses.UnreadableGroupCount++
+			}
 		}
 	}
 	slices.Sort(losses.UnresponsiveNodeIDs)
@@ -93,18 +104,35 @@ func (s *Scheduler) ListLosses(maxBytes int) (losses Losses) {
 	return losses
 }
 
+// selectAsked keeps the nodes that a member has fetched from. The others may only be busy with other groups.
+func (a *audit) selectAsked(nodeIDs []uint32) []uint32 {
+	return slices.DeleteFunc(nodeIDs, func(nodeID uint32) bool {
+		return !slices.ContainsFunc(a.shortfalls, func(candidate shortfall) bool { return slices.Contains(candidate.askedIDs, nodeID) })
+	})
+}
+
+// hasLostAllHolders reports whether some node has held every body of a placement group, and none that has is up.
+func (s *Scheduler) hasLostAllHolders(index int) bool {
+	holderIDs := s.state.ListReconciledLeavers(index)
+	for slot, nodeID := range s.state.Map.PlacementGroups[index].Members {
+		if s.state.Progress[index].ReconciledFloors[slot] > 0 {
+			holderIDs = append(holderIDs, nodeID)
+		}
+	}
+	return len(holderIDs) > 0 && !slices.ContainsFunc(holderIDs, s.state.Map.IsUp)
+}
+
 // hasCompleteMember reports whether a member that is up has held every body of a placement group since its start.
 // While a node of the group is not up, it must also have reconciled since it last missed writes, which that node may hold.
 func (s *Scheduler) hasCompleteMember(index int) bool {
 	current, group := s.state.Map, s.state.Map.PlacementGroups[index]
-	isDown := func(nodeID uint32) bool { return !current.IsUp(nodeID) }
-	hasDownNode := slices.ContainsFunc(group.Members, isDown) || slices.ContainsFunc(group.PreviousMembers, isDown)
+	hasDownNode := slices.ContainsFunc(group.Members, s.isDown) || slices.ContainsFunc(group.PreviousMembers, s.isDown)
 	for slot, nodeID := range group.Members {
 		required := current.Nodes[nodeID].RegisteredEpoch
 		if hasDownNode {
 			required = s.state.GetLastLossEpoch(index, slot)
 		}
-		if !isDown(nodeID) && s.state.Progress[index].ReconciledFloors[slot] >= required {
+		if !s.isDown(nodeID) && s.state.Progress[index].ReconciledFloors[slot] >= required {
 			return true
 		}
 	}
@@ -112,8 +140,8 @@ func (s *Scheduler) hasCompleteMember(index int) bool {
 }
 
 // intersectShortfalls returns the bodies of a placement group that each of its members and previous members lacks,
-// except those that are not up and the unresponsive ones, which no shortfall names.
-func (s *Scheduler) intersectShortfalls(index int) (lacking Bodies, unresponsiveIDs []uint32) {
+// except those that are not up and the undecided ones, which no shortfall names.
+func (s *Scheduler) intersectShortfalls(index int) (lacking Bodies, undecidedIDs []uint32) {
 	audit, group := &s.audits[index], s.state.Map.PlacementGroups[index]
 	if len(audit.shortfalls) > 0 {
 		lacking = Bodies{uint64(audit.shortfalls[0].count), audit.shortfalls[0].hashes}
@@ -122,13 +150,13 @@ func (s *Scheduler) intersectShortfalls(index int) (lacking Bodies, unresponsive
 		switch position := audit.findShortfall(nodeID); {
 		case position == 0 || !s.state.Map.IsUp(nodeID):
 		case position < 0:
-			unresponsiveIDs = append(unresponsiveIDs, nodeID)
+			undecidedIDs = append(undecidedIDs, nodeID)
 		default:
 			lacking.Hashes = intersectHashes(lacking.Hashes, audit.shortfalls[position].hashes)
 			lacking.Count = uint64(len(lacking.Hashes) / body.HashSize)
 		}
 	}
-	return lacking, unresponsiveIDs
+	return lacking, undecidedIDs
 }
 
 // intersectHashes takes and returns sorted, concatenated hashes.

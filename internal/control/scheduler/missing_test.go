@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -124,7 +125,8 @@ func TestGroupsAreUnconfirmedUntilARestartedMemberReports(t *testing.T) {
 	s.runFor(time.Minute)
 	losses := s.scheduler.ListLosses(0)
 	require.Equal(t, len(s.state.Progress), losses.UnconfirmedGroupCount)
-	require.Len(t, losses.UnresponsiveNodeIDs, len(s.listStorage()))
+	require.Empty(t, losses.UnresponsiveNodeIDs, "no fetch has failed")
+	require.Zero(t, losses.UnreadableGroupCount)
 	s.setStalled(false)
 	s.settle()
 	require.Zero(t, s.scheduler.ListLosses(0))
@@ -146,5 +148,26 @@ func TestNewLeaderShowsAMissingBodyAsUnconfirmedUntilItIsReported(t *testing.T) 
 	s.electLeader()
 	losses := s.scheduler.ListLosses(0)
 	require.Equal(t, len(s.state.Progress), losses.UnconfirmedGroupCount)
-	require.Equal(t, members[:1], losses.UnresponsiveNodeIDs)
+	require.Empty(t, losses.UnresponsiveNodeIDs, "no fetch has failed")
+}
+
+func TestDeathOfAllHoldersIsCriticalBeforeTheirSuccessorsReport(t *testing.T) {
+	s := newSimulation(t, smallShape)
+	s.setStalled(true)
+	holderIDs := s.state.Map.PlacementGroups[0].Members
+	for _, nodeID := range holderIDs {
+		s.getNode(nodeID).isSilent = true
+	}
+	s.runUntil(time.Hour, func() bool { return len(s.state.Map.PlacementGroups[0].PreviousMembers) == len(holderIDs) })
+	require.Empty(t, s.scheduler.ListLosses(0).UnresponsiveNodeIDs)
+	status := s.getStatus()
+	require.Positive(t, status.PlacementGroups.Unreadable)
+	require.Less(t, status.PlacementGroups.Unreadable, status.PlacementGroups.Degraded)
+	require.Zero(t, status.PlacementGroups.Unwritable)
+	require.Equal(t, admin.HealthCritical, status.AssessHealth().Level)
+
+	for _, nodeID := range holderIDs {
+		s.getNode(nodeID).isSilent = false
+	}
+	s.runUntil(time.Minute, func() bool { return s.getStatus().PlacementGroups.Unreadable == 0 })
 }

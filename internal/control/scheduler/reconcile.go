@@ -28,7 +28,7 @@ func (s *Scheduler) observeReport(node *observedNode, report *wire.ReconcileRepo
 		}
 		s.needsScan = true
 		if end == first+1 {
-			s.recordShortfall(&s.audits[index], node.Id, report)
+			s.recordShortfall(index, node.Id, report)
 		}
 		result := node.completedFloors[index]
 		if report.IsComplete {

@@ -24,6 +24,7 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 	}
 	losses := s.ListLosses(0)
 	status.MissingBodyCount, status.PlacementGroups.Unconfirmed = losses.Missing.Count, losses.UnconfirmedGroupCount
+	status.PlacementGroups.Unreadable = losses.UnreadableGroupCount
 	previousCounts := s.countPlacementGroups(&status.PlacementGroups)
 	replicaCounts := map[uint32]int{}
 	for _, group := range current.Groups {

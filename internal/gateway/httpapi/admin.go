@@ -120,8 +120,11 @@ func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {
 	if err != nil {
 		return err
 	}
-	location := admin.Location{Hash: hash.String(), Copies: []admin.Copy{}}
-	for _, holder := range holders {
+	location := admin.Location{Hash: hash.String(), Copies: []admin.Copy{}, UnresponsiveNodes: []string{}}
+	for _, node := range holders.Unresponsive {
+		location.UnresponsiveNodes = append(location.UnresponsiveNodes, node.Name)
+	}
+	for _, holder := range holders.Verified {
 		location.Copies = append(location.Copies, admin.Copy{Node: holder.Name, Domain: holder.Domain})
 	}
 	return httpio.WriteJSON(ctx, http.StatusOK, location)

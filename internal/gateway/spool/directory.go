@@ -39,12 +39,15 @@ func OpenDefaultDirectory() (directory *Directory, err error) {
 			pathErr = errors.Join(file.Close(), unix.Statfs(path, &status))
 		}
 		if pathErr == nil {
-			return newDirectory(path, min(int64(status.Bavail)*status.Bsize/2, maxDirectoryBytes)), nil
+			return newDirectory(path, min(countAvailableBytes(&status)/2, maxDirectoryBytes)), nil
 		}
 		err = errors.Join(err, pathErr)
 	}
 	return nil, fmt.Errorf("slow uploads need temporary files; set TMPDIR to a writable directory: %w", err)
 }
+
+// countAvailableBytes does not use Bsize, which is the preferred size of a transfer, and larger on NFS and FUSE.
+func countAvailableBytes(status *unix.Statfs_t) int64 { return int64(status.Bavail) * status.Frsize }
 
 // GetFreeBytes returns the space that no spool has reserved.
 func (d *Directory) GetFreeBytes() int64 { return d.space.GetCapacity() - d.space.GetUsed() }

@@ -64,27 +64,44 @@ func (c *Client) trackSettledEpoch(ctx context.Context) {
 	}
 }
 
-// ListHolders returns the nodes that re-hashed their copy of head's body for this call. It blocks.
-// With isFirstOnly, the first intact copy cancels the other calls.
-func (c *Client) ListHolders(head *wire.Head, isFirstOnly bool) []*wire.Node {
+// Holders are the nodes that may hold a body, except those that have answered without an intact copy.
+type Holders struct {
+	// Verified have re-hashed their copy for this call.
+	Verified []*wire.Node
+	// Unresponsive have failed or timed out.
+	Unresponsive []*wire.Node
+}
+
+// ListHolders blocks. With isFirstOnly, the first intact copy cancels the other calls, and then no node is unresponsive.
+func (c *Client) ListHolders(head *wire.Head, isFirstOnly bool) (holders Holders) {
 	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
 	defer cancel()
 	current := c.Maps.Get()
 	sources := c.listSources(current, head, rpc.LaneData, verifyTimeout)
 	slices.Sort(sources)
-	holders := make([]*wire.Node, len(sources))
+	responses := make([]*wire.VerifyBodyResponse, len(sources))
 	var calls sync.WaitGroup
 	for index, nodeID := range sources {
 		calls.Go(func() {
 			response, err := wire.VerifyBody.Call(ctx, c.Router.Client, current.GetTarget(nodeID), &wire.VerifyBodyRequest{Hash: head.Hash})
-			if err == nil && response.IsIntact {
-				holders[index] = current.Nodes[nodeID]
-				if isFirstOnly {
-					cancel()
-				}
+			if err != nil {
+				return
+			}
+			if responses[index] = response; response.IsIntact && isFirstOnly {
+				cancel()
 			}
 		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(holders, func(node *wire.Node) bool { return node == nil })
+	for index, response := range responses {
+		if response == nil {
+			holders.Unresponsive = append(holders.Unresponsive, current.Nodes[sources[index]])
+		} else if response.IsIntact {
+			holders.Verified = append(holders.Verified, current.Nodes[sources[index]])
+		}
+	}
+	if isFirstOnly && len(holders.Verified) > 0 {
+		holders.Unresponsive = nil
+	}
+	return holders
 }

@@ -17,7 +17,8 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop/eventlooptest"
 )
 
-func TestFirstHolderDoesNotWaitForASilentNode(t *testing.T) {
+// startHolders returns a head whose nodes are named "silent" and "intact".
+func startHolders(t *testing.T) (*Client, *wire.Head) {
 	authority, err := credentials.NewAuthority(nil)
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
@@ -44,12 +45,23 @@ func TestFirstHolderDoesNotWaitForASilentNode(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(base.Close)
 	require.NoError(t, base.Maps.Apply(delta))
-	client := Start(base, promauto.With(nil))
+	return Start(base, promauto.With(nil)), head
+}
 
+func TestHoldersNameASilentNode(t *testing.T) {
+	client, head := startHolders(t)
+	require.Eventually(t, func() bool {
+		holders := client.ListHolders(head, false)
+		return len(holders.Verified) == 1 && len(holders.Unresponsive) == 1 && holders.Unresponsive[0].Name == "silent"
+	}, 30*time.Second, time.Millisecond)
+}
+
+func TestFirstHolderDoesNotWaitForASilentNode(t *testing.T) {
+	client, head := startHolders(t)
 	// A call that waits for the silent node never takes less than verifyTimeout, whereas a stall delays only one attempt.
 	require.Eventually(t, func() bool {
 		startedAt := time.Now()
 		holders := client.ListHolders(head, true)
-		return time.Since(startedAt) < verifyTimeout && len(holders) == 1 && holders[0].Name == "intact"
+		return time.Since(startedAt) < verifyTimeout && len(holders.Verified) == 1 && holders.Verified[0].Name == "intact" && holders.Unresponsive == nil
 	}, 30*time.Second, time.Millisecond)
 }

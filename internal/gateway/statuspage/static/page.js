@@ -147,7 +147,8 @@ function renderFigures(status) {
     createFigure("Degraded placement", isKnown("placement_groups"), formatCount(placement.degraded), placement.unwritable ? "critical" : placement.degraded ? "warning" : "",
       `of ${formatCount(placement.total)} groups`, createElement("div", {}, `${formatCount(placement.unwritable)}\u00a0unwritable, ${formatCount(placement.moving)}\u00a0moving`)),
     createFigure("Bodies to repair", isKnown("repair"), formatCount(repair.backlog_bodies), ...describeRepair(repair)),
-    createFigure("Missing bodies", isKnown("missing_body_count"), formatCount(status.missing_body_count), status.missing_body_count ? "critical" : "", "on no reachable node"),
+    createFigure("Missing bodies", isKnown("missing_body_count"), `${placement.unconfirmed ? "≥\u00a0" : ""}${formatCount(status.missing_body_count)}`,
+      status.missing_body_count || placement.unreadable ? "critical" : "", "on no reachable node"),
   ]);
 }
 
