@@ -1235,7 +1235,7 @@ components:
         degraded: {type: integer, format: int64}
         unwritable: {type: integer, format: int64}
         moving: {type: integer, format: int64}
-        unconfirmed: {type: integer, format: int64, description: Groups in which a loss can be neither confirmed nor excluded. While there are any, missing_body_count is a lower bound.}
+        unconfirmed: {type: integer, format: int64, description: Groups in which a loss can be neither confirmed nor excluded. They make missing_body_count a lower bound.}
         unreadable: {type: integer, format: int64, description: Unconfirmed groups whose bodies only nodes that are down have held.}
     Repair:
       type: object

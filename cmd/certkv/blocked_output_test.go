@@ -28,3 +28,14 @@ func TestFailedNodeExitsAlthoughItsStandardErrorIsFull(t *testing.T) {
 	require.ErrorAs(t, command.Wait(), &exit)
 	require.Equal(t, 1, exit.ExitCode())
 }
+
+func TestNodeSurvivesAWriteToAClosedLog(t *testing.T) {
+	t.Parallel()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	require.NoError(t, reader.Close())
+	command := newShell(t).newCommand("gateway", "--credentials", "absent.json")
+	command.Stderr = writer
+	require.EqualError(t, command.Run(), "exit status 1")
+}

@@ -79,7 +79,8 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 		Long: summary + ". It logs JSON to standard error, and shuts down gracefully on SIGTERM or Ctrl-C.",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			command.SetErr(logwriter.New(command.ErrOrStderr())) // also for the error with which it exits
-			signal.Ignore(syscall.SIGHUP)                        // Operators send it to reload a certificate, which a gateway does by itself.
+			// Operators send SIGHUP to reload a certificate, which a gateway does by itself. SIGPIPE follows the exit of the log's reader.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			for _, address := range config.ControlAddresses {
 				if err := deployment.ValidateAddress(address); err != nil {
 					return fmt.Errorf("--control: %w", err)
