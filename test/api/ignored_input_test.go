@@ -78,10 +78,14 @@ func TestKeyWithAnUnescapedFinalQuestionMarkIsRefused(t *testing.T) {
 	require.Equal(t, "kept", string(n.callNative(t, 200, "GET", "/key", "").body))
 }
 
-func TestBulkPutRefusesAnUnknownMember(t *testing.T) {
+func TestBulkPutRefusesOnlyAnUnknownMemberThatMatters(t *testing.T) {
 	n := createNamespace(t)
 	require.Contains(t, string(n.call(t, 400, "PUT", "/bulk", `[{"key":"key","value":"v","expirationTtl":60}]`).body), "expirationTtl")
+	require.Contains(t, string(n.call(t, 400, "PUT", "/bulk", `[{"key":"key","flags":0,"value":"ODA4MA=="}]`).body), "--format consul")
 	n.callNative(t, 404, "GET", "/key", "")
+	response := n.call(t, 200, "PUT", "/bulk", `[{"key":"key","value":"1","note":"x"},{"key":"other","value":"2","note":"y"}]`)
+	require.Contains(t, string(response.body), `"messages":[{"code":10001,"message":"ignoring the unknown field \"note\""}]`)
+	require.Equal(t, "1", string(n.callNative(t, 200, "GET", "/key", "").body))
 }
 
 func TestPutChecksEachKindOfDigest(t *testing.T) {

@@ -31,16 +31,8 @@ type bulkWriteResult struct {
 	UnsuccessfulKeys   []string `json:"unsuccessful_keys"`
 }
 
-// refuseMember keeps a misspelled member, such as an expiry, from being dropped.
-func refuseMember(name string, value jsontext.Value) error {
-	if value.Kind() == 'n' {
-		return nil
-	}
-	return fmt.Errorf("member %.100q is unknown; expected key, value, base64, expiration, expiration_ttl or metadata", name)
-}
-
-func decodePut(decoder *jsontext.Decoder) (writepath.BulkWrite, error) {
-	pair, err := kvjson.DecodePair(decoder, refuseMember)
+func decodePut(decoder *jsontext.Decoder, members *kvjson.MemberPolicy) (writepath.BulkWrite, error) {
+	pair, err := kvjson.DecodePair(decoder, members.CheckMember)
 	if errors.Is(err, kvjson.ErrMetadataTooLong) {
 		err = apierror.Invalidf("metadata_too_long", "%v; the limit is %d", err, limits.MaxMetadataSize)
 	}
@@ -48,7 +40,7 @@ func decodePut(decoder *jsontext.Decoder) (writepath.BulkWrite, error) {
 	return writepath.BulkWrite{Key: pair.Key, Value: pair.Value, Attributes: attributes}, err
 }
 
-func decodeDelete(decoder *jsontext.Decoder) (writepath.BulkWrite, error) {
+func decodeDelete(decoder *jsontext.Decoder, _ *kvjson.MemberPolicy) (writepath.BulkWrite, error) {
 	key, err := decoder.ReadValue()
 	if err == nil {
 		key, err = kvjson.DecodeString("key", key)
@@ -76,13 +68,14 @@ func (r *request) deleteMany() error {
 }
 
 // writeDecoder decodes the next element of an array.
-type writeDecoder func(*jsontext.Decoder) (writepath.BulkWrite, error)
+type writeDecoder func(*jsontext.Decoder, *kvjson.MemberPolicy) (writepath.BulkWrite, error)
 
 // writeMany answers a partial failure with an error status, because wrangler ignores unsuccessful_keys.
 func (r *request) writeMany(writer *writepath.Writer, decode writeDecoder) error {
 	var writes []writepath.BulkWrite
+	var members kvjson.MemberPolicy
 	err := r.decodeBody(maxBulkBodyBytes, func(text []byte) (err error) {
-		writes, err = decodeWrites(text, decode)
+		writes, err = decodeWrites(text, decode, &members)
 		return err
 	})
 	if err != nil {
@@ -99,7 +92,11 @@ func (r *request) writeMany(writer *writepath.Writer, decode writeDecoder) error
 		return err
 	}
 	if err = writer.WriteMany(writes); err == nil {
-		return writeSuccess(r.Exchange, result, nil)
+		var notices []errorInfo
+		for _, name := range members.IgnoredNames {
+			notices = append(notices, errorInfo{codeGeneric, kvjson.FormatIgnoredName(name)})
+		}
+		return writeSuccess(r.Exchange, result, nil, notices...)
 	}
 	for _, write := range writes {
 		if !write.IsApplied {
@@ -119,7 +116,7 @@ func countHeldBytes(writes []writepath.BulkWrite) (byteCount int) {
 }
 
 // decodeWrites validates every element, so that an invalid request changes nothing. The result does not refer to text.
-func decodeWrites(text []byte, decode writeDecoder) (writes []writepath.BulkWrite, err error) {
+func decodeWrites(text []byte, decode writeDecoder, members *kvjson.MemberPolicy) (writes []writepath.BulkWrite, err error) {
 	decoder := kvjson.NewDecoder(bytes.NewBuffer(text))
 	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
 		return nil, errors.New("expected a JSON array")
@@ -128,7 +125,7 @@ func decodeWrites(text []byte, decode writeDecoder) (writes []writepath.BulkWrit
 		if len(writes) == maxBulkWriteCount {
 			return nil, apierror.Invalidf("too_many_keys", "the request has more than %d keys, which is the limit", maxBulkWriteCount)
 		}
-		write, err := decode(decoder)
+		write, err := decode(decoder, members)
 		if err != nil {
 			return nil, fmt.Errorf("element %d: %w", len(writes), err)
 		}

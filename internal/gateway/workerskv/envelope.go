@@ -38,7 +38,7 @@ var errorCodes = map[string]int{
 type envelope struct {
 	Success    bool        `json:"success"`
 	Errors     []errorInfo `json:"errors"`
-	Messages   [0]string   `json:"messages"`
+	Messages   []errorInfo `json:"messages"`
 	Result     any         `json:"result"`
 	ResultInfo any         `json:"result_info,omitempty"`
 }
@@ -48,8 +48,10 @@ type errorInfo struct {
 	Message string `json:"message"`
 }
 
-func writeSuccess(ctx *httpserver.Exchange, result, resultInfo any) error {
-	return httpio.WriteJSON(ctx, http.StatusOK, envelope{Success: true, Errors: []errorInfo{}, Result: result, ResultInfo: resultInfo})
+func writeSuccess(ctx *httpserver.Exchange, result, resultInfo any, notices ...errorInfo) error {
+	return httpio.WriteJSON(ctx, http.StatusOK, envelope{
+		Success: true, Errors: []errorInfo{}, Messages: append([]errorInfo{}, notices...), Result: result, ResultInfo: resultInfo,
+	})
 }
 
 // startSuccess starts a response to which the caller appends the result and a closing brace.
@@ -72,5 +74,5 @@ func writeFailure(ctx *httpserver.Exchange, err error, result any) {
 	status := httpio.GetStatus(failure)
 	ctx.ResetBody()
 	httpio.SetFailureStatus(ctx, status)
-	_ = httpio.WriteJSON(ctx, status, envelope{Errors: []errorInfo{{code, failure.Message}}, Result: result}) // strings and numbers always encode
+	_ = httpio.WriteJSON(ctx, status, envelope{Errors: []errorInfo{{code, failure.Message}}, Messages: []errorInfo{}, Result: result}) // strings and numbers always encode
 }
