@@ -33,6 +33,8 @@ var (
 	verifyExportMethod    = newIndexMethod((*index.Service).VerifyExport)
 	suggestSpanMethod     = newIndexMethod((*index.Service).SuggestSpan)
 	getGroupStatsMethod   = newIndexMethod((*index.Service).GetGroupStats)
+	getGroupTimeMethod    = newIndexMethod((*index.Service).GetGroupTime)
+	executeMethod         = method[*wire.ExecuteRequest, *wire.CommitResponse]{serve: serveExecute, isSentOnce: true}
 	commitMethod          = method[*wire.CommitRequest, *wire.CommitResponse]{serve: serveCommit, isSentOnce: true}
 )
 
@@ -222,19 +224,34 @@ func serveWatchMap(server *process, _ *node, request *wire.WatchMapRequest) (*wi
 	return &wire.WatchMapResponse{Delta: delta, HasRootContact: hasRootContact(), IsHistoryVerified: server.control.isHistoryVerified}, err
 }
 
-// serveCommit shows the oracle every result, including those that never reach the gateway.
+func serveExecute(server *process, _ *node, request *wire.ExecuteRequest, reply func(*wire.CommitResponse, error)) {
+	server.control.index.Execute(request, observeCommit(server, flattenRequest(request), reply))
+}
+
 func serveCommit(server *process, _ *node, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	server.control.index.Commit(request, observeCommit(server, request, reply))
+}
+
+// flattenRequest returns the form in which the oracle reads the commands of every feature level.
+func flattenRequest(request *wire.ExecuteRequest) *wire.CommitRequest {
+	flattened, err := request.ConvertToCommitRequest()
+	requireNoError(err)
+	return flattened
+}
+
+// observeCommit wraps reply, to show the oracle every result, including those that never reach the gateway.
+func observeCommit(server *process, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) func(*wire.CommitResponse, error) {
 	for _, write := range request.Writes {
 		if o := server.findWriter(write); o != nil {
 			o.arrivalTime = cmp.Or(o.arrivalTime, server.getElapsed())
 		}
 	}
-	server.control.index.Commit(request, func(response *wire.CommitResponse, err error) {
+	return func(response *wire.CommitResponse, err error) {
 		for position, result := range response.GetResults() {
 			server.observeWriteResult(request.Writes[position], result)
 		}
 		if len(request.Writes) == 0 || !server.drawChance(server.faults.commitReplyLossRate) {
 			reply(response, err)
 		}
-	})
+	}
 }

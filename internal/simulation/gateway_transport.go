@@ -51,7 +51,11 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 		g.observeList(request)
 		forwardCall(c, listKeysMethod, request)
 	case *wire.CommitRequest:
-		c.sendCommit(request.CloneVT())
+		sendCommit(c, commitMethod, request.CloneVT(), request.CloneVT())
+	case *wire.ExecuteRequest:
+		sendCommit(c, executeMethod, request.CloneVT(), flattenRequest(request.CloneVT()))
+	case *wire.GetGroupTimeRequest:
+		forwardCall(c, getGroupTimeMethod, request)
 	case *wire.StoreBodiesRequest:
 		c.sendStore(request, attachment)
 	case *wire.FetchBodiesRequest:
@@ -108,7 +112,8 @@ func (c *gatewayCall) sendStore(request *wire.StoreBodiesRequest, data []byte) {
 	})
 }
 
-func (c *gatewayCall) sendCommit(request *wire.CommitRequest) {
+// sendCommit sends sent, whose flat form is request.
+func sendCommit[Q message[Q]](c *gatewayCall, m method[Q, *wire.CommitResponse], sent Q, request *wire.CommitRequest) {
 	for _, write := range request.Writes {
 		c.observeAttempt(write)
 	}
@@ -118,7 +123,7 @@ func (c *gatewayCall) sendCommit(request *wire.CommitRequest) {
 	}
 	c.sendForgedCommit(request)
 	c.schedule(stall, func() {
-		commitMethod.start(c.process, c.nodeID, request, c.timeout, func(response *wire.CommitResponse, err error) {
+		m.start(c.process, c.nodeID, sent, c.timeout, func(response *wire.CommitResponse, err error) {
 			c.observeRefusals(request, response, err)
 			c.deliverResponse(response, nil, err)
 		})

@@ -25,7 +25,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"expiry of a client's deadline", "gateway/writepath", "TestIndexGetsTheClientsDeadline",
-		substitution{"gateway/writepath/client_deadline.go", "min(write.DeadlineMs, write.KeepUntilMs)", "write.DeadlineMs"},
+		substitution{"gateway/writepath/client_deadline.go", "min(deadline.ElapsedMs, endMs)", "deadline.ElapsedMs"},
 	},
 	{
 		"routes of a client's deadline", "gateway/writepath", "TestIndexGetsTheClientsDeadline",

@@ -67,3 +67,16 @@ func (r *CommitRequest) ConvertToExecuteRequest() *ExecuteRequest {
 	}
 	return converted
 }
+
+// ConvertToCommitRequest reverses ConvertToExecuteRequest.
+func (r *ExecuteRequest) ConvertToCommitRequest() (*CommitRequest, error) {
+	converted := &CommitRequest{GroupId: r.GroupId, OfferedValues: r.OfferedValues, Witnessed: r.Witnessed}
+	var buffer CommandBuffer
+	for _, submission := range r.Submissions {
+		if err := buffer.Decode(submission.Command, submission.Checksum); err != nil {
+			return nil, err
+		}
+		converted.Writes = append(converted.Writes, buffer.ConvertToWrite(submission.Receipts))
+	}
+	return converted, nil
+}

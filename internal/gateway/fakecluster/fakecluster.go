@@ -149,29 +149,48 @@ func (c *Cluster) registerIndex(server *rpc.Server, nodeID uint32) {
 		reply(&wire.GetUsageResponse{KeyCounts: []uint64{0}, ValueBytes: []uint64{valueBytes}, AttributeBytes: []uint64{0}, OwnedSpans: []*wire.Span{{}}}, err)
 	})
 	wire.Commit.HandleInline(server, func(_ *credentials.Identity, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
-		c.Mutex.Lock()
-		defer c.Mutex.Unlock()
-		if request.GatewayClock != nil {
-			c.ClockReportCounts[nodeID]++
-		}
-		if nodeID != ControlIDs[0] {
-			reply(nil, rpc.NewNotLeaderError(GroupID, ControlIDs[0]))
+		c.serveCommit(nodeID, request, reply)
+	})
+	wire.Execute.HandleInline(server, func(_ *credentials.Identity, request *wire.ExecuteRequest, reply func(*wire.CommitResponse, error)) {
+		converted, err := request.ConvertToCommitRequest()
+		if err != nil {
+			reply(nil, err)
 			return
 		}
-		response := &wire.CommitResponse{TimeMs: time.Now().Add(c.ClockOffset).UnixMilli(), ElapsedMs: time.Now().UnixMilli(), MapEpoch: c.Base.Maps.Get().Epoch}
-		response.LatestTimeMs = c.LatestTimeMs
-		c.recordOffers(request.OfferedValues)
-		for _, write := range request.Writes {
-			status, err := c.OnWrite(write)
-			if err != nil {
-				reply(nil, err)
-				return
-			}
-			response.Position = c.CommitPosition
-			response.Results = append(response.Results, &wire.WriteResult{Status: status, Version: 1})
-		}
-		reply(response, nil)
+		c.serveCommit(nodeID, converted, reply)
 	})
+	wire.GetGroupTime.HandleInline(server, func(_ *credentials.Identity, _ *wire.GetGroupTimeRequest, reply func(*wire.CommitResponse, error)) {
+		c.serveCommit(nodeID, &wire.CommitRequest{}, reply)
+	})
+	wire.ReportClock.HandleInline(server, func(_ *credentials.Identity, sample *wire.GatewayClock, reply func(*wire.Empty, error)) {
+		c.serveCommit(nodeID, &wire.CommitRequest{GatewayClock: sample}, func(*wire.CommitResponse, error) { reply(&wire.Empty{}, nil) })
+	})
+}
+
+// serveCommit serves the requests of every feature level, so that OnWrite takes one flat form.
+func (c *Cluster) serveCommit(nodeID uint32, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
+	c.Mutex.Lock()
+	defer c.Mutex.Unlock()
+	if request.GatewayClock != nil {
+		c.ClockReportCounts[nodeID]++
+	}
+	if nodeID != ControlIDs[0] {
+		reply(nil, rpc.NewNotLeaderError(GroupID, ControlIDs[0]))
+		return
+	}
+	response := &wire.CommitResponse{TimeMs: time.Now().Add(c.ClockOffset).UnixMilli(), ElapsedMs: time.Now().UnixMilli(), MapEpoch: c.Base.Maps.Get().Epoch}
+	response.LatestTimeMs = c.LatestTimeMs
+	c.recordOffers(request.OfferedValues)
+	for _, write := range request.Writes {
+		status, err := c.OnWrite(write)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		response.Position = c.CommitPosition
+		response.Results = append(response.Results, &wire.WriteResult{Status: status, Version: 1})
+	}
+	reply(response, nil)
 }
 
 func (c *Cluster) recordOffers(offers [][]byte) {

@@ -8,26 +8,31 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
-const maxWritesPerRequest = 512
+const maxCommandsPerRequest = 512
 
-// Commit is a write, and what its attempts have returned.
+// Commit is a command, and what its attempts have returned.
 type Commit struct {
-	Write   wire.Write // without a key, only the group's time is requested
-	GroupID uint32
+	wire.CommandBuffer // if it is empty, only the group's time is requested
+	Receipts           []*wire.Receipt
+	GroupID            uint32
 	// Result and the leader's MapEpoch are set by an attempt that succeeds.
 	Result   *wire.WriteResult
 	MapEpoch uint64
 
-	deadline time.Time
-	finished eventloop.Event
-	err      error
+	submission wire.Submission
+	deadline   time.Time
+	finished   eventloop.Event
+	err        error
 }
 
-// Commit sends the write to its group's leader. After an error with rpc.CodeUnknown, it may have applied.
+func (c *Commit) hasCommand() bool { return c.GetFirstKey() != nil }
+
+// Commit sends the command to its group's leader. After an error with rpc.CodeUnknown, it may have applied.
 func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time) error {
-	commit.deadline = deadline
+	commit.submission.Seal(&commit.Command)
+	commit.submission.Receipts, commit.deadline = commit.Receipts, deadline
 	commit.finished.Reset()
-	if len(commit.Write.Receipts) > 0 {
+	if len(commit.Receipts) > 0 {
 		c.commits.AddEarly(commit)
 	} else {
 		c.commits.Add(commit)
@@ -39,33 +44,45 @@ func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time
 func (c *Client) sendCommits(commits []*Commit) {
 	c.Loop.Pacing.CountWrites(len(commits))
 	describe := func(item *Commit) (uint32, int) { return item.GroupID, 1 }
-	eventloop.SplitBatch(commits, maxWritesPerRequest, describe, c.sendCommitRequest)
+	eventloop.SplitBatch(commits, maxCommandsPerRequest, describe, c.sendCommitRequest)
 }
 
 func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
-	request, deadline := &wire.CommitRequest{GroupId: groupID, Writes: make([]*wire.Write, 0, len(items))}, items[0].deadline
+	request := &wire.ExecuteRequest{GroupId: groupID, Submissions: make([]*wire.Submission, 0, len(items))}
+	deadline := items[0].deadline
 	for _, item := range items {
-		if item.Write.Key != nil {
-			request.Writes = append(request.Writes, &item.Write)
+		if item.hasCommand() {
+			request.Submissions = append(request.Submissions, &item.submission)
 		}
 		if item.deadline.Before(deadline) {
 			deadline = item.deadline
 		}
 	}
 	request.Witnessed = c.positions.getPosition(groupID)
+	done := func(response *wire.CommitResponse, err error) {
+		if err == nil && len(response.Results) != len(request.Submissions) {
+			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d commands", groupID, len(response.Results), len(request.Submissions))
+		}
+		c.finishCommits(groupID, items, response, err)
+	}
+	if len(request.Submissions) == 0 {
+		c.leaders.startTimeQuery(&wire.GetGroupTimeRequest{GroupId: groupID, Witnessed: request.Witnessed}, deadline, done)
+		return
+	}
 	request.OfferedValues = c.offers.takeOffers(groupID)
-	startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, request, deadline, func(response *wire.CommitResponse, err error) {
-		if err == nil && len(response.Results) != len(request.Writes) {
-			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d writes", groupID, len(response.Results), len(request.Writes))
+	c.leaders.startExecute(request, items, deadline, done)
+}
+
+func (c *Client) finishCommits(groupID uint32, items []*Commit, response *wire.CommitResponse, err error) {
+	c.clocks.record(groupID, response, 0)
+	c.positions.recordPosition(groupID, response.GetPosition())
+	results := response.GetResults()
+	for _, item := range items {
+		item.err = err
+		if err == nil && item.hasCommand() {
+			item.Result, item.MapEpoch, results = results[0], response.MapEpoch, results[1:]
+			convertLegacyResult(&item.Command, item.Result)
 		}
-		c.clocks.record(groupID, response, 0)
-		c.positions.recordPosition(groupID, response.GetPosition())
-		results := response.GetResults()
-		for _, item := range items {
-			if item.err = err; err == nil && item.Write.Key != nil {
-				item.Result, item.MapEpoch, results = results[0], response.MapEpoch, results[1:]
-			}
-			item.finished.Set()
-		}
-	})
+		item.finished.Set()
+	}
 }

@@ -38,7 +38,7 @@ func (c *Client) FindHash(task *eventloop.Task, tenantID uint64, hash body.Hash,
 		}
 	}
 	if err == nil && len(unsearched) > 0 {
-		return nil, ErrNotOwned
+		return nil, ErrScanIncomplete
 	}
 	return nil, err
 }

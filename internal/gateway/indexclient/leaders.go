@@ -136,7 +136,7 @@ func (t *leaderTracker) probeReplica(groupID uint32, silent rpc.Target) {
 		return
 	}
 	probed := current.GetTarget(clustermap.GetReplicaNodeID(others[t.router.DrawIndex(len(others))]))
-	wire.Commit.Start(t.router.Client, probed, &wire.CommitRequest{GroupId: groupID}, nil, leaderProbeTimeout, func(_ *wire.CommitResponse, err error) {
+	t.startProbe(groupID, probed, func(_ *wire.CommitResponse, err error) {
 		leaderID := probed.NodeID
 		if err != nil {
 			leaderID = rpc.Classify(err).LeaderNodeID

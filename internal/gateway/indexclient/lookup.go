@@ -13,9 +13,6 @@ import (
 
 const maxLookupsPerRequest = 1024
 
-// ErrNotOwned reports a key for which its group cannot answer now.
-var ErrNotOwned = errors.New("the key's range is moving between index groups, its group's clocks disagree on its expiry, or its group's replicas differ")
-
 var errTermUnconfirmed = errors.New("no quorum confirmed the leader's term before the deadline")
 
 // Lookup is one linearizable read of a head.
@@ -145,9 +142,7 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	keyIndex, continuations := 0, make([]func(*eventloop.Task), 0, len(b.lookups))
 	for _, item := range b.lookups {
 		if item.err, item.term = err, response.GetTerm(); err == nil && item.IndexKey != nil {
-			if item.encodedHead = response.Heads[keyIndex]; slices.Contains(response.UnownedIndexes, uint32(keyIndex)) {
-				item.err = ErrNotOwned
-			}
+			item.encodedHead, item.err = response.Heads[keyIndex], findRefusal(response, uint32(keyIndex))
 			if item.Value = nil; keyIndex < len(response.Values) {
 				item.Value = response.Values[keyIndex]
 			}

@@ -168,7 +168,7 @@ func (r *Reader) listSpan(start, end []byte, limit, pageBytes int) (response *wi
 		}
 		r.releaseEmptyPage()
 	}
-	return nil, apierror.Unavailablef("index group %d did not answer: %v", groupID, cmp.Or(err, indexclient.ErrNotOwned))
+	return nil, apierror.Unavailablef("index group %d did not answer: %v", groupID, cmp.Or(err, indexclient.ErrScanIncomplete))
 }
 
 // admitListCall waits for the page's memory, and for the tenant's turn at the group.

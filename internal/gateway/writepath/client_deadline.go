@@ -90,9 +90,9 @@ func parseIssue(text []byte) (routesEpoch uint64, issuedAt time.Time, ok bool) {
 
 // getRepeatedCallRetention covers a caller that repeats a client's call within idempotencyWindow of its failure.
 // The second call takes a new deadline, possibly in its last attempt.
-func getRepeatedCallRetention(write *wire.Write) time.Duration {
-	firstCallDuration := maxCallDuration + limits.GetUploadTimeout(int(write.Size)) - limits.GetUploadTimeout(0)
-	return firstCallDuration + idempotencyWindow + maxCallDuration + getRetention(write)
+func getRepeatedCallRetention(valueSize int) time.Duration {
+	firstCallDuration := maxCallDuration + limits.GetUploadTimeout(valueSize) - limits.GetUploadTimeout(0)
+	return firstCallDuration + idempotencyWindow + maxCallDuration + getRetention(valueSize)
 }
 
 func appendGroupLabel(text []byte, groupID uint32) []byte {
@@ -126,15 +126,17 @@ func (s *Service) parseClientDeadline(text, indexKey []byte) (clientDeadline, er
 	return clientDeadline{refusal: ErrDeadlineExpired, groupID: groupID, issuedAtMs: int64(issuedAtMs), routesEpoch: max(routesEpoch, 1)}, nil
 }
 
-// limitAttempt restricts write, which has the gateway's own deadline.
-func (d *clientDeadline) limitAttempt(write *wire.Write) {
+// limitAttempt restricts command, which has the gateway's own deadline.
+func (d *clientDeadline) limitAttempt(command *wire.Command) {
 	if d.refusal == nil {
 		return
 	}
-	if write.DeadlineGroupId != d.groupID || d.issuedAtMs > write.DeadlineMs+maxIssueLead.Milliseconds() {
-		write.DeadlineGroupId, d.isBinding = noGroupID, true
+	deadline := command.Deadline
+	if deadline.GroupId != d.groupID || d.issuedAtMs > deadline.ElapsedMs+maxIssueLead.Milliseconds() {
+		deadline.GroupId, d.isBinding = noGroupID, true
 		return
 	}
-	write.KeepUntilMs = d.issuedAtMs + d.lifetimeMs
-	write.DeadlineMs, d.isBinding = min(write.DeadlineMs, write.KeepUntilMs), write.KeepUntilMs <= write.DeadlineMs
+	endMs := d.issuedAtMs + d.lifetimeMs
+	command.Identity.KeepUntilMs = endMs
+	deadline.ElapsedMs, d.isBinding = min(deadline.ElapsedMs, endMs), endMs <= deadline.ElapsedMs
 }

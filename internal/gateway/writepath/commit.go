@@ -16,21 +16,24 @@ import (
 )
 
 var (
-	errNotCertified   = errors.New("the put has no receipts and no stored result")
+	errNoResult       = errors.New("the index has answered a mutation as it answers a result query")
 	errMapsDiffer     = errors.New("the index leader's cluster map differs from the gateway's; check that both reach the root leader")
 	errCommitTooLate  = errors.New("the index group did not commit before the deadline; check the load and disks of its voters")
 	errSuperseded     = apierror.NewWriteFailure(true, errors.New("this retry was not applied, because an equal write has committed and the key has changed since"))
 	errTooManyResults = errors.New("the results of the tenant's recent writes fill its share of the index group's memory; lower its write rate")
-	errRangeMoving    = fmt.Errorf("%w; if that lasts, see `certkv status`", indexclient.ErrNotOwned)
+	errDamaged        = errors.New("the command was damaged in the index leader; check that node's memory")
 )
 
 // pendingWrite is the state that one write carries from attempt to attempt.
 type pendingWrite struct {
 	indexclient.Commit
+	// mutation is what the client has asked for. The command has it, unless refuse has replaced it.
+	mutation           *wire.Mutation
 	certification      storageclient.Certification // has no upload for a write without receipts
 	clientDeadline     clientDeadline
 	sourceAbsence      error // a copy's answer to WRITE_STATUS_SOURCE_ABSENT
 	firstTimeRequestAt time.Time
+	randomID           [wire.RequestIDSize]byte // the request id, without an Idempotency-Key
 	// refusal, unless nil, is the answer if the index has no result of an earlier request with the same Idempotency-Key.
 	refusal error
 	// mayHaveApplied is set while an attempt without an answer may have committed or may still commit. The write's
@@ -38,15 +41,29 @@ type pendingWrite struct {
 	mayHaveApplied bool
 }
 
-// refuse makes a put ask only for its stored result. Without receipts, the index cannot apply it.
-func (p *pendingWrite) refuse(refusal error) { p.refusal, p.certification.Upload = refusal, nil }
+// newPendingWrite returns an empty put. The caller may set another mutation.Kind.
+func newPendingWrite() *pendingWrite {
+	p := &pendingWrite{}
+	p.Clear()
+	p.mutation = p.SetMutation(nil, nil)
+	return p
+}
+
+// getValueSize returns 0 for all but a put.
+func (p *pendingWrite) getValueSize() int { return int(p.mutation.GetPut().GetBody().GetSize()) }
+
+// refuse makes the write ask only for its stored result.
+func (p *pendingWrite) refuse(refusal error) {
+	p.refusal, p.certification.Upload = refusal, nil
+	p.Mutations, p.ResultQuery = nil, &wire.ResultQuery{Key: p.mutation.Key}
+}
 
 // recordAttempt decides whether the write may have applied. err is that of the attempt's call to the index.
 func (p *pendingWrite) recordAttempt(err error, isCanceled bool) {
 	switch {
 	case err != nil:
 		isUnanswered := rpc.Classify(err).Code == rpc.CodeUnknown
-		couldOnlyReadResult := p.Write.DeadlineGroupId == noGroupID
+		couldOnlyReadResult := p.Deadline.GroupId == noGroupID
 		p.mayHaveApplied = p.mayHaveApplied || isUnanswered && !couldOnlyReadResult
 	case isCanceled, p.Result.Status == wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
 		p.mayHaveApplied = false // The group has no result, and refuses every attempt with the fixed deadline.
@@ -57,7 +74,7 @@ func (p *pendingWrite) recordAttempt(err error, isCanceled bool) {
 func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err error) {
 	request := w.request
 	if pending.refusal != nil {
-		if pending.Write.Fingerprint == 0 { // Without an Idempotency-Key, no result is stored for it.
+		if pending.Identity.Fingerprint == 0 { // Without an Idempotency-Key, no result is stored for it.
 			return nil, pending.refusal
 		}
 		if err := request.CheckDeadline(); err != nil { // Only one call may end after the deadline.
@@ -72,7 +89,7 @@ func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err er
 		err = w.attemptWrite(pending)
 		switch {
 		case err == nil:
-			if !request.IsBulkPart() && pending.Write.Size <= maxSmallPutSize {
+			if !request.IsBulkPart() && pending.getValueSize() <= maxSmallPutSize {
 				w.service.Loop.Pacing.RecordWriteLatency(request.GetAssignedTime() - startOffset)
 			}
 			return pending.Result, pending.convertStatus()
@@ -90,7 +107,7 @@ func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err er
 // attemptWrite routes, certifies and commits pending once. It returns nil if pending.Result is final, and otherwise the
 // reason for another attempt.
 func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
-	s, request, write := w.service, w.request, &pending.Write
+	s, request := w.service, w.request
 	defer request.EndStage(inflight.StageIndex)
 	for !s.routeWrite(pending, request.Deadline) {
 		if err := w.fetchGroupTime(pending); err != nil {
@@ -103,13 +120,13 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		return nil
 	}
 
-	if pending.certification.Upload != nil && write.Receipts == nil && write.DeadlineGroupId != noGroupID {
-		write.Receipts, err = s.storage.Certify(request.Task, &pending.certification, request.Deadline)
+	if pending.certification.Upload != nil && pending.Receipts == nil && pending.Deadline.GroupId != noGroupID {
+		pending.Receipts, err = s.storage.Certify(request.Task, &pending.certification, request.Deadline)
 		request.EndStage(inflight.StageStore)
 		if err != nil {
 			return err
 		}
-		write.Epoch = pending.certification.Epoch
+		pending.mutation.GetPut().ReceiptEpoch = pending.certification.Epoch
 	}
 
 	if err := request.CheckDeadline(); err != nil { // This process may have been paused while the group's elapsed time stood still.
@@ -123,7 +140,7 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 	case err != nil:
 		return err
 	case isCanceled:
-		return errRangeMoving
+		return pending.describeRefusal(indexclient.ErrRangeMoving)
 	}
 	return s.evaluateResult(pending)
 }
@@ -131,13 +148,13 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 // cancelUnansweredAttempts frees a write whose key has left the group of its fixed deadline, so that it can take a new
 // one.
 func (w *Writer) cancelUnansweredAttempts(pending *pendingWrite) (isCanceled bool) {
-	groupID := pending.Write.DeadlineGroupId
+	groupID := pending.Deadline.GroupId
 	if groupID == pending.GroupID || groupID == noGroupID || !w.service.Maps.Get().HasFeatureLevel(release.FeatureLevel2) || w.request.CheckDeadline() != nil {
 		return false
 	}
-	cancellation := &indexclient.Commit{
-		GroupID: groupID, Write: wire.Write{Key: pending.Write.Key, RequestId: pending.Write.RequestId, CanceledDeadlineMs: pending.Write.DeadlineMs},
-	}
+	cancellation := &indexclient.Commit{GroupID: groupID}
+	cancellation.Identity, cancellation.Deadline = &wire.CommandIdentity{RequestId: pending.Identity.RequestId}, pending.Deadline
+	cancellation.Cancellation = &wire.Cancellation{Key: pending.mutation.Key}
 	err := w.service.index.Commit(w.request.Task, cancellation, w.request.Deadline)
 	return err == nil && cancellation.Result.Status == wire.WriteStatus_WRITE_STATUS_CANCELED
 }
@@ -145,16 +162,16 @@ func (w *Writer) cancelUnansweredAttempts(pending *pendingWrite) (isCanceled boo
 // routeWrite selects the group of the next attempt. It reports false if that group's time is needed and unknown.
 func (s *Service) routeWrite(pending *pendingWrite, deadline time.Time) (ok bool) {
 	current := s.Maps.Get()
-	pending.GroupID = current.FindIndexGroup(pending.Write.Key)
+	pending.GroupID = current.FindIndexGroup(pending.mutation.Key)
 	if pending.mayHaveApplied {
 		return true
 	}
-	pending.Write.DeadlineGroupId = pending.GroupID
-	pending.Write.DeadlineMs, ok = s.index.ConvertTime(pending.GroupID, deadline)
+	pending.Deadline.GroupId = pending.GroupID
+	pending.Deadline.ElapsedMs, ok = s.index.ConvertTime(pending.GroupID, deadline)
 	if current.HasFeatureLevel(release.FeatureLevel2) {
-		pending.Write.DeadlineRoutesEpoch = cmp.Or(pending.clientDeadline.routesEpoch, current.RoutesEpoch)
+		pending.Deadline.RoutesEpoch = cmp.Or(pending.clientDeadline.routesEpoch, current.RoutesEpoch)
 	}
-	pending.clientDeadline.limitAttempt(&pending.Write)
+	pending.clientDeadline.limitAttempt(&pending.Command)
 	return ok
 }
 
@@ -162,10 +179,7 @@ func (s *Service) routeWrite(pending *pendingWrite, deadline time.Time) (ok bool
 func (s *Service) evaluateResult(pending *pendingWrite) error {
 	switch pending.Result.Status {
 	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
-		if pending.certification.Upload == nil {
-			return nil
-		}
-		pending.Write.Receipts, pending.certification.Epoch = nil, min(pending.MapEpoch, s.Maps.Get().Epoch)
+		pending.Receipts, pending.certification.Epoch = nil, min(pending.MapEpoch, s.Maps.Get().Epoch)
 		return errMapsDiffer
 	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
 		if pending.clientDeadline.isBinding {
@@ -178,7 +192,11 @@ func (s *Service) evaluateResult(pending *pendingWrite) error {
 		}
 		return errMapsDiffer
 	case wire.WriteStatus_WRITE_STATUS_NOT_OWNED:
-		return errRangeMoving
+		return pending.describeRefusal(indexclient.ErrRangeMoving)
+	case wire.WriteStatus_WRITE_STATUS_TIME_UNCERTAIN:
+		return pending.describeRefusal(indexclient.ErrTimeUncertain)
+	case wire.WriteStatus_WRITE_STATUS_CHECKSUM_MISMATCH:
+		return pending.describeRefusal(errDamaged)
 	case wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS:
 		return errTooManyResults
 	default:
@@ -186,12 +204,16 @@ func (s *Service) evaluateResult(pending *pendingWrite) error {
 	}
 }
 
+func (p *pendingWrite) describeRefusal(cause error) error {
+	return fmt.Errorf("index group %d: %w; if that lasts, see `certkv status`", p.GroupID, cause)
+}
+
 func (p *pendingWrite) convertStatus() error {
 	switch status := p.Result.Status; status {
 	case wire.WriteStatus_WRITE_STATUS_COMMITTED:
 		return nil
-	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
-		return cmp.Or(p.refusal, errNotCertified)
+	case wire.WriteStatus_WRITE_STATUS_NO_RESULT:
+		return cmp.Or(p.refusal, errNoResult)
 	case wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED:
 		return apierror.Errorf(apierror.KindConditionFailed, "precondition_failed", "the key's current version does not satisfy If-Match or If-None-Match")
 	case wire.WriteStatus_WRITE_STATUS_FINGERPRINT_MISMATCH:
@@ -203,7 +225,8 @@ func (p *pendingWrite) convertStatus() error {
 	case wire.WriteStatus_WRITE_STATUS_SOURCE_ABSENT:
 		return errors.Join(p.sourceAbsence, apierror.ErrResultStored)
 	case wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST:
-		return newPastExpiryError(p.Write.ExpiresAtMs / 1000)
+		_, expiresAtMs := p.mutation.GetExpiry()
+		return newPastExpiryError(expiresAtMs / 1000)
 	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
 		if p.mayHaveApplied {
 			return apierror.NewWriteFailure(true, p.clientDeadline.refusal)

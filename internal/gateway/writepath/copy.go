@@ -33,23 +33,25 @@ func (w *Writer) Copy(key []byte, source CopySource, attributes Attributes, opti
 		return nil, err
 	}
 	// The fingerprint and the retention depend on the request alone, since the source may change between attempts.
-	pending := &pendingWrite{sourceAbsence: readpath.ErrHashUnknown}
+	pending := newPendingWrite()
+	pending.sourceAbsence = readpath.ErrHashUnknown
 	if source.Key != nil {
 		pending.sourceAbsence = apierror.ErrNotFound
 	}
-	attributes.fillWrite(&pending.Write, writeid.HashCopySource(source.Hash, source.Key), 0)
+	attributes.fillPut(pending.mutation.GetPut(), writeid.HashCopySource(source.Hash, source.Key), 0)
 	if err := w.prepareWrite(pending, inflight.ActionWrite, key, &attributes, options); err != nil {
 		return nil, err
 	}
-	pending.Write.IsCopy = pending.Write.Fingerprint != 0 && w.service.Maps.Get().HasFeatureLevel(release.FeatureLevel2)
+	pending.Identity.IsCopy = pending.Identity.Fingerprint != 0 && w.service.Maps.Get().HasFeatureLevel(release.FeatureLevel2)
 
 	head, refusal := w.findSource(source)
 	if refusal == nil {
 		refusal = w.prepareCopy(pending, key, source, head)
-	} else if pending.Write.IsCopy && errors.Is(refusal, pending.sourceAbsence) {
-		pending.Write.Hash = nil // The index stores the 404, so that no other attempt takes effect after it.
 	}
-	if refusal != nil {
+	if pending.Identity.IsCopy && errors.Is(refusal, pending.sourceAbsence) {
+		pending.mutation.Kind = &wire.Mutation_AbsentSource{AbsentSource: &wire.AbsentSource{}}
+		pending.refusal = refusal
+	} else if refusal != nil {
 		pending.refuse(refusal)
 	}
 
@@ -67,7 +69,7 @@ func (w *Writer) Copy(key []byte, source CopySource, attributes Attributes, opti
 	}
 	if err == nil && pending.refusal == nil {
 		cacheHash := bodycache.ScopeHash(w.request.Tenant.ID, body.Hash(head.Hash))
-		w.service.cache.RecordCurrentBody(pending.Write.Key, cacheHash, int(head.Size))
+		w.service.cache.RecordCurrentBody(pending.mutation.Key, cacheHash, int(head.Size))
 	}
 	return result, err
 }
@@ -81,26 +83,26 @@ func (w *Writer) findSource(source CopySource) (*wire.Head, error) {
 
 // prepareCopy makes pending a put of the value of head, and charges it.
 func (w *Writer) prepareCopy(pending *pendingWrite, key []byte, source CopySource, head *wire.Head) error {
-	upload, write := &Upload{Hash: body.Hash(head.Hash), Size: int(head.Size)}, &pending.Write
+	upload, put := &Upload{Hash: body.Hash(head.Hash), Size: int(head.Size)}, pending.mutation.GetPut()
 	pending.certification = storageclient.Certification{Upload: upload, IsRenewalOnly: true}
-	write.Hash, write.Size = upload.Hash[:], head.Size
+	put.Body.Hash, put.Body.Size = upload.Hash[:], head.Size
 	if bytes.Equal(source.Key, key) { // It would otherwise undo a write that commits after findSource.
-		write.Condition = restrictToVersion(write.Condition, head.Version)
+		pending.mutation.Condition = restrictToVersion(pending.mutation.Condition, head.Version)
 	}
-	isMetadataOmitted := removeNullMetadata(write)
+	isMetadataOmitted := removeNullMetadata(put)
 	if source.Key != nil {
-		if write.ContentType == "" {
-			write.ContentType = strings.Clone(head.ContentType)
+		if put.ContentType == "" {
+			put.ContentType = strings.Clone(head.ContentType)
 		}
-		if len(write.Metadata) == 0 && !isMetadataOmitted {
-			write.Metadata = bytes.Clone(head.Metadata)
+		if len(put.Metadata) == 0 && !isMetadataOmitted {
+			put.Metadata = bytes.Clone(head.Metadata)
 		}
 	}
 	// Storage nodes read and hash their copies.
 	if err := w.request.WaitForBandwidth(upload.Size, admission.GetUploadCost); err != nil {
 		return err
 	}
-	return w.chargeQuota(countChargedBytes(key, upload.Size, Attributes{ContentType: write.ContentType, Metadata: write.Metadata}))
+	return w.chargeQuota(countChargedBytes(key, upload.Size, Attributes{ContentType: put.ContentType, Metadata: put.Metadata}))
 }
 
 // restrictToVersion returns a condition that requires both condition, which may be nil, and version.

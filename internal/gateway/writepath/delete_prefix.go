@@ -14,13 +14,14 @@ import (
 
 // Delete removes the key. An absent key is a success.
 func (w *Writer) Delete(key []byte, options Options) error {
-	pending := &pendingWrite{}
+	pending := newPendingWrite()
+	pending.mutation.Kind = &wire.Mutation_Delete{Delete: &wire.Delete{}}
 	if err := w.prepareWrite(pending, inflight.ActionDelete, key, &Attributes{}, options); err != nil {
 		return err
 	}
 	_, err := w.commitWrite(pending)
 	if err == nil {
-		w.service.cache.RecordCurrentBody(pending.Write.Key, body.Hash{}, 0)
+		w.service.cache.RecordCurrentBody(pending.mutation.Key, body.Hash{}, 0)
 	}
 	return err
 }

@@ -16,8 +16,9 @@ func (w *Writer) UpdateExpiry(key []byte, attributes Attributes, options Options
 	case len(attributes.Metadata) > 0:
 		return nil, apierror.Invalidf("metadata_invalid", "X-Metadata is %.100q, but a renewal changes only the expiry", attributes.Metadata)
 	}
-	pending := &pendingWrite{}
-	pending.Write = wire.Write{IsRenewal: true, TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000}
+	pending := newPendingWrite()
+	update := &wire.ExpiryUpdate{TtlMs: attributes.TTLSeconds * 1000, ExpiresAtMs: attributes.ExpiresAt * 1000}
+	pending.mutation.Kind = &wire.Mutation_ExpiryUpdate{ExpiryUpdate: update}
 	if err := w.prepareWrite(pending, inflight.ActionWrite, key, &attributes, options); err != nil {
 		return nil, err
 	}

@@ -27,32 +27,33 @@ func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Option
 	if err := w.waitForMap(); err != nil {
 		return err
 	}
-	write := &pending.Write
-	write.Key, write.Condition = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), w.request.Tenant.ID, key), options.Condition
-	if pending.clientDeadline, err = w.service.parseClientDeadline(options.Deadline, write.Key); err != nil {
+	mutation, identity, valueSize := pending.mutation, pending.Identity, pending.getValueSize()
+	mutation.Key = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), w.request.Tenant.ID, key)
+	mutation.Condition = options.Condition
+	if pending.clientDeadline, err = w.service.parseClientDeadline(options.Deadline, mutation.Key); err != nil {
 		return err
 	}
-	if isPossiblyRevived(options.Deadline, w.service.Maps.Get().RoutesEpoch, getRetention(write)) {
+	if isPossiblyRevived(options.Deadline, w.service.Maps.Get().RoutesEpoch, getRetention(valueSize)) {
 		pending.clientDeadline = clientDeadline{refusal: ErrDeadlineExpired}
 	}
-	pending.clientDeadline.lifetimeMs = getRetention(write).Milliseconds() // The size of a copy is set later, and may differ between its attempts.
+	pending.clientDeadline.lifetimeMs = getRetention(valueSize).Milliseconds() // The size of a copy is set later, and may differ between its attempts.
 	switch size := len(options.IdempotencyKey); {
 	case size > limits.MaxIdempotencyKeySize:
 		return apierror.Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, limits.MaxIdempotencyKeySize)
 	case size == 0:
-		w.identifyContent(write, options.Attempt)
-		write.RequestId = make([]byte, writeid.Size)
-		rand.Read(write.RequestId)
+		w.identifyContent(pending, options.Attempt)
+		identity.RequestId = pending.randomID[:]
+		rand.Read(identity.RequestId)
 		return nil
 	}
-	write.RequestId = writeid.ComputeRequestID(write.Key, options.IdempotencyKey)
-	write.Fingerprint = describeRequest(write).ComputeFingerprint()
-	write.RetentionMs = uint32(getRetention(write).Milliseconds())
+	identity.RequestId = writeid.ComputeRequestID(mutation.Key, options.IdempotencyKey)
+	identity.Fingerprint = describeRequest(mutation).ComputeFingerprint()
+	identity.RetentionMs = uint32(getRetention(valueSize).Milliseconds())
 	// An SDK's last retry can follow two timeouts of 60 s.
 	if options.Attempt != AttemptUnmarked || pending.clientDeadline.refusal != nil && !bytes.HasPrefix(options.IdempotencyKey, []byte(attribute.SingleCallKeyPrefix)) {
-		write.RetentionMs = uint32(getRepeatedCallRetention(write).Milliseconds())
+		identity.RetentionMs = uint32(getRepeatedCallRetention(valueSize).Milliseconds())
 	}
-	return w.checkUploadDuration(write)
+	return w.checkUploadDuration(valueSize)
 }
 
 // waitForMap is needed because tokens can arrive before the first map, whose feature level selects the guards against
@@ -67,21 +68,24 @@ func (w *Writer) waitForMap() error {
 }
 
 // identifyContent lets the index refuse a retry that would undo a later write.
-func (w *Writer) identifyContent(write *wire.Write, attempt ClientAttempt) {
+func (w *Writer) identifyContent(pending *pendingWrite, attempt ClientAttempt) {
 	if attempt == AttemptUnmarked || !w.service.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
 		return
 	}
-	write.ContentId, write.IsClientRetry = describeRequest(write).ComputeContentID(), attempt >= AttemptRetry
-	write.IsFirstAttemptAnswered = attempt == AttemptRetryAfterAnswer
+	identity := pending.Identity
+	identity.ContentId, identity.IsClientRetry = describeRequest(pending.mutation).ComputeContentID(), attempt >= AttemptRetry
+	identity.IsFirstAttemptAnswered = attempt == AttemptRetryAfterAnswer
 }
 
-// describeRequest requires that write has only what the client has sent.
-func describeRequest(write *wire.Write) *writeid.Request {
+// describeRequest requires that mutation has only what the client has sent.
+func describeRequest(mutation *wire.Mutation) *writeid.Request {
+	put := mutation.GetPut()
 	request := &writeid.Request{
-		IndexKey: write.Key, Hash: write.Hash, ValueSize: write.Size, ContentType: write.ContentType, Metadata: write.Metadata,
-		TTLMs: write.TtlMs, ExpiresAtMs: write.ExpiresAtMs, IsExpiryUpdate: write.IsRenewal,
+		IndexKey: mutation.Key, Hash: put.GetBody().GetHash(), ValueSize: put.GetBody().GetSize(),
+		ContentType: put.GetContentType(), Metadata: put.GetMetadata(), IsExpiryUpdate: mutation.GetExpiryUpdate() != nil,
 	}
-	if condition := write.Condition; condition != nil {
+	request.TTLMs, request.ExpiresAtMs = mutation.GetExpiry()
+	if condition := mutation.Condition; condition != nil {
 		request.Condition = &writeid.Condition{
 			MustExist: condition.MustExist, MustNotExist: condition.MustNotExist,
 			MatchVersions: condition.MatchVersions, ExcludeVersions: condition.ExcludeVersions,
@@ -91,9 +95,9 @@ func describeRequest(write *wire.Write) *writeid.Request {
 }
 
 // checkUploadDuration refuses a write that may be a repeat whose first result has expired during its upload.
-func (w *Writer) checkUploadDuration(write *wire.Write) error {
-	limit := retentionMargin + limits.GetUploadTimeout(int(write.Size))
-	if duration := w.request.Deadline.Sub(w.request.StartedAt) - limits.AnswerTimeout; write.RetentionMs > 0 && duration > limit {
+func (w *Writer) checkUploadDuration(valueSize int) error {
+	limit := retentionMargin + limits.GetUploadTimeout(valueSize)
+	if duration := w.request.Deadline.Sub(w.request.StartedAt) - limits.AnswerTimeout; duration > limit {
 		return apierror.Errorf(apierror.KindUnavailable, "upload_timeout",
 			"the request took %s to arrive; with an Idempotency-Key the limit for its size is %s", duration.Round(time.Second), limit.Round(time.Second))
 	}
@@ -101,6 +105,6 @@ func (w *Writer) checkUploadDuration(write *wire.Write) error {
 }
 
 // getRetention lets a repeat that starts at the end of idempotencyWindow send its headers, upload and commit.
-func getRetention(write *wire.Write) time.Duration {
-	return idempotencyWindow + retentionMargin + limits.GetUploadTimeout(int(write.Size)) + limits.AnswerTimeout
+func getRetention(valueSize int) time.Duration {
+	return idempotencyWindow + retentionMargin + limits.GetUploadTimeout(valueSize) + limits.AnswerTimeout
 }

@@ -16,6 +16,12 @@ import (
 
 // Release 33871786 produced the expected ids. Results are stored under them, so they must never change.
 func TestWriteIdentitiesAreFrozen(t *testing.T) {
+	for _, level := range []uint32{release.FeatureLevel2, release.FeatureLevel3} {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { checkWriteIdentities(t, level) })
+	}
+}
+
+func checkWriteIdentities(t *testing.T, featureLevel uint32) {
 	var committed *wire.Write
 	c := startFakeCluster(t, func(c *fakeCluster) {
 		c.OnLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return fakecluster.NewHead(1, "value"), nil }
@@ -28,7 +34,7 @@ func TestWriteIdentitiesAreFrozen(t *testing.T) {
 			return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
 		}
 	})
-	settings := &wire.Settings{FeatureLevel: release.FeatureLevel2}
+	settings := &wire.Settings{FeatureLevel: featureLevel}
 	require.NoError(t, c.Base.Maps.Apply(&wire.MapDelta{BaseEpoch: 1, Epoch: 2, Settings: settings}))
 
 	type sender func(Options) error
@@ -105,11 +111,11 @@ func TestNullMetadataCountsInTheFingerprintAndIsNotStored(t *testing.T) {
 	})
 	key, attributes, options := []byte("key"), Attributes{Metadata: []byte("null")}, Options{IdempotencyKey: []byte("id")}
 	requireCommitted := func(hash body.Hash, size int) {
-		var expected pendingWrite
-		attributes.fillWrite(&expected.Write, hash[:], size)
-		require.NoError(t, c.beginOperation(t).identifyWrite(&expected, key, options))
+		expected := newPendingWrite()
+		attributes.fillPut(expected.mutation.GetPut(), hash[:], size)
+		require.NoError(t, c.beginOperation(t).identifyWrite(expected, key, options))
 		c.RunLocked(func() {
-			require.Equal(t, expected.Write.Fingerprint, committed.Fingerprint)
+			require.Equal(t, expected.Identity.Fingerprint, committed.Fingerprint)
 			require.Empty(t, committed.Metadata)
 		})
 	}
@@ -126,8 +132,8 @@ func TestRetryThatPrecedesTheFirstMapIsMarked(t *testing.T) {
 	c := startFakeCluster(t, func(c *fakeCluster) { c.WithholdsMap = true })
 	c.FirstMap.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2}
 	defer time.AfterFunc(100*time.Millisecond, func() { _ = c.Base.Maps.Apply(c.FirstMap) }).Stop()
-	var w pendingWrite
-	require.NoError(t, setTimeout(c.beginOperation(t), time.Minute).identifyWrite(&w, []byte("key"), Options{Attempt: AttemptRetry}))
-	require.True(t, w.Write.IsClientRetry)
-	require.NotEmpty(t, w.Write.ContentId)
+	w := newPendingWrite()
+	require.NoError(t, setTimeout(c.beginOperation(t), time.Minute).identifyWrite(w, []byte("key"), Options{Attempt: AttemptRetry}))
+	require.True(t, w.Identity.IsClientRetry)
+	require.NotEmpty(t, w.Identity.ContentId)
 }

@@ -20,17 +20,17 @@ type Attributes struct {
 	ExpiresAt  int64 // Unix seconds
 }
 
-func (a *Attributes) fillWrite(write *wire.Write, hash []byte, size int) {
-	write.Hash, write.Size, write.ContentType, write.Metadata = hash, uint32(size), a.ContentType, bytes.Clone(a.Metadata)
-	write.TtlMs, write.ExpiresAtMs = a.TTLSeconds*1000, a.ExpiresAt*1000
+func (a *Attributes) fillPut(put *wire.Put, hash []byte, size int) {
+	put.Body.Hash, put.Body.Size, put.ContentType, put.Metadata = hash, uint32(size), a.ContentType, bytes.Clone(a.Metadata)
+	put.TtlMs, put.ExpiresAtMs = a.TTLSeconds*1000, a.ExpiresAt*1000
 }
 
 // removeNullMetadata reports whether the metadata was null, which means none. It follows identifyWrite, so that
 // the fingerprint equals that of release 77eb4b2.
-func removeNullMetadata(write *wire.Write) bool {
-	isNull := string(write.Metadata) == "null"
+func removeNullMetadata(put *wire.Put) bool {
+	isNull := string(put.Metadata) == "null"
 	if isNull {
-		write.Metadata = nil
+		put.Metadata = nil
 	}
 	return isNull
 }

@@ -18,12 +18,12 @@ func (w *Writer) Put(key []byte, upload *Upload, attributes Attributes, options 
 	}
 	defer upload.Release()
 
-	pending := &pendingWrite{}
-	attributes.fillWrite(&pending.Write, upload.Hash[:], upload.Size)
+	pending := newPendingWrite()
+	attributes.fillPut(pending.mutation.GetPut(), upload.Hash[:], upload.Size)
 	if err := w.prepareWrite(pending, inflight.ActionWrite, key, &attributes, options); err != nil {
 		return nil, err
 	}
-	if removeNullMetadata(&pending.Write) {
+	if removeNullMetadata(pending.mutation.GetPut()) {
 		attributes.Metadata = nil
 	}
 
@@ -31,14 +31,14 @@ func (w *Writer) Put(key []byte, upload *Upload, attributes Attributes, options 
 	if refusal := w.chargeQuota(countChargedBytes(key, upload.Size, attributes)); refusal != nil {
 		pending.refuse(refusal) // An earlier request may have taken effect before the quota was reached.
 	} else {
-		smallValue = w.offerSmallValue(pending.Write.Key, upload)
-		isDuplicate := w.isDuplicate(pending.Write.Key, upload)
+		smallValue = w.offerSmallValue(pending.mutation.Key, upload)
+		isDuplicate := w.isDuplicate(pending.mutation.Key, upload)
 		pending.certification = storageclient.Certification{TenantID: w.request.Tenant.ID, Upload: upload, IsDuplicate: isDuplicate}
 	}
 
 	result, err := w.commitWrite(pending)
 	if err == nil && pending.refusal == nil {
-		w.cacheValue(pending.Write.Key, upload, smallValue)
+		w.cacheValue(pending.mutation.Key, upload, smallValue)
 	}
 	return result, err
 }

@@ -70,7 +70,7 @@ func TestOnlyAnUploadWithAnIdempotencyKeyHasATimeLimit(t *testing.T) {
 		_, err := operation.Put([]byte("key"), operation.NewUpload(value), Attributes{}, Options{IdempotencyKey: []byte(idempotencyKey)})
 		return err
 	}
-	limit := getRetention(&wire.Write{Size: uint32(len(value))}) - idempotencyWindow - limits.AnswerTimeout
+	limit := getRetention(len(value)) - idempotencyWindow - limits.AnswerTimeout
 	require.NoError(t, putAfter(time.Hour, ""))
 	require.NoError(t, putAfter(limit, "id"))
 	require.Equal(t, "upload_timeout", apierror.Classify(putAfter(limit+time.Millisecond, "id")).Code)
@@ -86,7 +86,7 @@ func TestDeleteWithAnIdempotencyKeyHasAnUploadTimeLimit(t *testing.T) {
 		operation.request.StartedAt = operation.request.Input.GetArrivalTime().Add(-duration)
 		return operation.Delete([]byte("key"), Options{IdempotencyKey: []byte("id")})
 	}
-	limit := getRetention(&wire.Write{}) - idempotencyWindow - limits.AnswerTimeout
+	limit := getRetention(0) - idempotencyWindow - limits.AnswerTimeout
 	require.NoError(t, deleteAfter(limit))
 	require.ErrorContains(t, deleteAfter(limit+time.Millisecond), "with an Idempotency-Key the limit")
 }
