@@ -137,5 +137,8 @@ func TestUncertainTimeDiffersFromAMovingRange(t *testing.T) {
 	for groupID, expected := range map[uint32]wire.WriteStatus{firstGroup: wire.WriteStatus_WRITE_STATUS_TIME_UNCERTAIN, secondGroup: notOwned} {
 		require.Equal(t, expected, call(h, h.service.Execute, newExecuteRequest(groupID, write)).Results[0].Status)
 		h.requireStatus(notOwned, groupID, write)
+		response := h.startLookup(groupID, "key").waitForResponse()
+		require.Equal(t, []uint32{0}, response.UnownedIndexes)
+		require.Equal(t, groupID == firstGroup, len(response.UncertainIndexes) == 1)
 	}
 }

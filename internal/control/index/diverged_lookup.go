@@ -45,8 +45,11 @@ func (g *group) lookUpDiverged(request *wire.LookupRequest, reply func(*wire.Loo
 func intersectHeads(own, peer *wire.LookupResponse) *wire.LookupResponse {
 	response, unownedIndexes := &wire.LookupResponse{Heads: own.Heads}, slices.Concat(own.UnownedIndexes, peer.UnownedIndexes)
 	for index, head := range own.Heads {
-		if !bytes.Equal(head, peer.Heads[index]) || store.ParseExpiry(head) != (store.Expiry{}) || slices.Contains(unownedIndexes, uint32(index)) {
-			response.Heads[index], response.UnownedIndexes = nil, append(response.UnownedIndexes, uint32(index))
+		if slices.Contains(unownedIndexes, uint32(index)) {
+			withholdHead(response, index)
+		} else if !bytes.Equal(head, peer.Heads[index]) || store.ParseExpiry(head) != (store.Expiry{}) {
+			withholdHead(response, index)
+			response.DivergedIndexes = append(response.DivergedIndexes, uint32(index))
 		}
 	}
 	return response

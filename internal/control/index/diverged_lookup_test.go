@@ -46,6 +46,7 @@ func TestDivergedLeaderAnswersOnlyWithHeadsThatAPeerConfirms(t *testing.T) {
 	response := call(leader, leader.service.Lookup, request)
 	require.Equal(t, [][]byte{expectedHead, nil, nil, nil, nil, nil, nil}, response.Heads)
 	require.Equal(t, []uint32{2, 3, 4, 5, 6}, response.UnownedIndexes)
+	require.Equal(t, response.UnownedIndexes, response.DivergedIndexes)
 	require.Zero(t, response.ElapsedMs, "a gateway would derive deadlines from the clock of a diverged replica")
 	require.Greater(t, peer.replicas[firstGroup].barrierCount, barrierCount)
 	require.ErrorContains(t, leader.startCommit(firstGroup, leader.newDelete("equal")).waitForError(), "no second voter")

@@ -78,7 +78,7 @@ func (l *lookup) readCache(err error) {
 		l.fail(err)
 		return
 	}
-	l.hasDueKey, l.response.UnownedIndexes = false, nil
+	l.hasDueKey, l.response.UnownedIndexes, l.response.UncertainIndexes = false, nil, nil
 	current, missingIndexes, err := l.group.machine.ReadCachedHeads(l.keys, l.response.Heads)
 	if err != nil {
 		l.fail(err)
@@ -119,14 +119,20 @@ func (l *lookup) readDatabase(indexes []int) {
 // resolveKey turns the stored head at index into the answer.
 func (l *lookup) resolveKey(read *state.Summary, index int) {
 	switch end := store.ParseExpiry(l.response.Heads[index]); {
-	case !read.Owns(l.keys[index]) || l.clock.IsUndecided(end) && !store.IsExpired(end.ExpiresAtMs, read.TimeMs):
-		l.response.Heads[index] = nil
-		l.response.UnownedIndexes = append(l.response.UnownedIndexes, uint32(index))
+	case !read.Owns(l.keys[index]):
+		withholdHead(&l.response, index)
+	case l.clock.IsUndecided(end) && !store.IsExpired(end.ExpiresAtMs, read.TimeMs):
+		withholdHead(&l.response, index)
+		l.response.UncertainIndexes = append(l.response.UncertainIndexes, uint32(index))
 	case store.IsExpired(end.ExpiresAtMs, read.TimeMs):
 		l.response.Heads[index] = nil
 	case store.IsExpired(end.ExpiresAtMs, l.clock.NowMs):
 		l.hasDueKey = true
 	}
+}
+
+func withholdHead(response *wire.LookupResponse, index int) {
+	response.Heads[index], response.UnownedIndexes = nil, append(response.UnownedIndexes, uint32(index))
 }
 
 func (l *lookup) finish() {
