@@ -23,16 +23,26 @@ import (
 	"github.com/corvane/certkv/internal/storage"
 )
 
+// The smallest default sizes under a memory limit. The budget holds two of the largest values.
+const (
+	minCacheBytes  = 16 << 20
+	minBudgetBytes = 64 << 20
+)
+
+// roleRunner runs a node until ctx ends.
+type roleRunner func(ctx context.Context, config node.Config, limit tuning.MemoryLimit) error
+
 func newControlCommand() *cobra.Command {
 	var options control.Options
-	command := newRoleCommand(credentials.RoleControl, "Run a control node", "127.0.0.1:7500", func(ctx context.Context, config node.Config) error {
+	command := newRoleCommand(credentials.RoleControl, "Run a control node", "127.0.0.1:7500", func(ctx context.Context, config node.Config, limit tuning.MemoryLimit) error {
+		options.CacheBytes = limit.SelectSize(options.CacheBytes, 3.0/16, minCacheBytes)
 		tuning.UseHugePages(2 << 30)
 		tuning.SetHeadroom(150, 64<<20) // Scans replace the block cache quickly, and marking it takes tens of milliseconds.
 		tuning.RelaxTimers()
 		return control.Run(ctx, config, options)
 	})
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the Raft logs and the key index")
-	command.Flags().Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching the key index and small values (default: chosen by the node)")
+	command.Flags().Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching the key index and small values (default 768MiB, or 3/16 of a memory limit under 4GiB)")
 	markRequired(command, "data-dir")
 	command.AddCommand(newControlInitCommand(), newSalvageCommand(), newInstallSalvageCommand())
 	return command
@@ -40,28 +50,31 @@ func newControlCommand() *cobra.Command {
 
 func newStorageCommand() *cobra.Command {
 	var options storage.Options
-	command := newRoleCommand(credentials.RoleStorage, "Run a storage node", "127.0.0.1:7600", func(ctx context.Context, config node.Config) error {
+	command := newRoleCommand(credentials.RoleStorage, "Run a storage node", "127.0.0.1:7600", func(ctx context.Context, config node.Config, limit tuning.MemoryLimit) error {
+		options.CacheBytes = limit.SelectSize(options.CacheBytes, 1.0/4, minCacheBytes)
 		tuning.SetBoundedHeadroom(100, 8<<20, 512<<20)
 		tuning.RelaxTimers()
 		return storage.Run(ctx, config, options)
 	})
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "directory of the stored bodies")
 	command.Flags().Var((*byteSize)(&options.CapacityBytes), "capacity", "limit of the node's files (default: the size of the filesystem)")
-	command.Flags().Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching small values (default 1GiB)")
+	command.Flags().Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching small values (default 1GiB, or 1/4 of a memory limit under 4GiB)")
 	markRequired(command, "data-dir")
 	return command
 }
 
 func newGatewayCommand() *cobra.Command {
 	options := httpapi.Options{RuntimeDirectory: os.Getenv("RUNTIME_DIRECTORY")} // as systemd sets it
-	command := newRoleCommand(credentials.RoleGateway, "Run a gateway", "127.0.0.1:7400", func(ctx context.Context, config node.Config) error {
+	command := newRoleCommand(credentials.RoleGateway, "Run a gateway", "127.0.0.1:7400", func(ctx context.Context, config node.Config, limit tuning.MemoryLimit) error {
+		options.CacheBytes = limit.SelectSize(options.CacheBytes, 1.0/4, minCacheBytes)
+		options.MemoryBudgetBytes = limit.SelectSize(options.MemoryBudgetBytes, 1.0/8, minBudgetBytes)
 		tuning.UseHugePages(2 * cmp.Or(options.CacheBytes, gateway.DefaultCacheBytes))
 		tuning.SetHeadroom(40, 256<<20)
 		return httpapi.Run(ctx, config, options)
 	})
 	flags := command.Flags()
-	flags.Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching values (default 1GiB)")
-	flags.Var((*byteSize)(&options.MemoryBudgetBytes), "memory-budget", "memory for uploads and downloads in progress (default: chosen by the gateway)")
+	flags.Var((*byteSize)(&options.CacheBytes), "cache", "memory for caching values (default 1GiB, or 1/4 of a memory limit under 4GiB)")
+	flags.Var((*byteSize)(&options.MemoryBudgetBytes), "memory-budget", "memory for uploads and downloads in progress (default 512MiB, or 1/8 of a memory limit under 4GiB)")
 	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "PEM certificate chain with which to serve HTTPS; reloaded when it changes")
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "PEM private key of --tls-certificate")
 	flags.DurationVar(&options.ShutdownDelay, "shutdown-delay", 0, "how long to keep serving after SIGTERM while /readyz fails, so that a load balancer notices")
@@ -70,7 +83,7 @@ func newGatewayCommand() *cobra.Command {
 }
 
 // newRoleCommand returns a command with the flags that all roles share.
-func newRoleCommand(role credentials.Role, summary, defaultListenAddress string, run func(context.Context, node.Config) error) *cobra.Command {
+func newRoleCommand(role credentials.Role, summary, defaultListenAddress string, run roleRunner) *cobra.Command {
 	var config node.Config
 	var credentialsPath string
 	var logLevel slog.Level
@@ -93,7 +106,9 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 			config.Logger = slog.New(handler).With("node", config.Credentials.Identity.Name)
 			config.Logger.Info("starting", "role", role, "listen", config.ListenAddress, "version", release.GetVersion())
 			tuning.ShortenTimeSlice()
-			if err := run(command.Context(), config); err != nil {
+			limit := tuning.FindMemoryLimit()
+			limit.BoundHeap()
+			if err := run(command.Context(), config, limit); err != nil {
 				return err
 			}
 			config.Logger.Info("stopped")

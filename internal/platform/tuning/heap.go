@@ -18,6 +18,8 @@ import (
 // fills first. It uses address space, not memory. Most systems give huge pages only on request, and a request
 // of a server touches little memory in many places, so its cost is dominated by address translation.
 func UseHugePages(byteCount int64) {
+	// RLIMIT_DATA counts address space that is writable.
+	byteCount = min(byteCount, int64(FindMemoryLimit())/2)
 	const regionBytes = 256 << 20 // small enough for the kernel's overcommit check
 	previousPercent := debug.SetGCPercent(-1)
 	var regions [][]byte
