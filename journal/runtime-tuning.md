@@ -51,3 +51,16 @@ when the gateway paced commits at 8 ms in front of the leader's 16 ms. The gatew
 
 Stores every 16 ms looked like 13% in the closed loop, which would have brought the mix close to its target. On open-loop traffic the storage nodes saved 2 µs,
 the gateway lost 3, and puts reached their 50 ms limit, so it was not kept. `experiments/gateway/longer-store-interval.patch` applies to d065b61.
+
+## Memory limits
+
+The defaults were fixed: 1.5 GiB for a gateway, 1 GiB for a storage node and 768 MiB for a control node, plus headroom. The mapping for huge pages also took 2 GiB of writable address space.
+Under an `RLIMIT_DATA` of 1 GiB, the gateway and all control nodes exited at their start (`memory_limit_kills_nodes`). They now serve 1.5 GiB of puts and gets under it.
+
+| option (reasoned) | verdict |
+|---|---|
+| Only set the runtime's memory limit | The caches are live data, so the collector would run continuously and the node would still be killed. |
+| A fixed fraction of any limit | A container with 64 GiB would get other caches than a machine with 64 GiB. |
+| **Chosen:** shrink the defaults in proportion below 4 GiB, bound the heap at 85%, and map at most half of the limit | Nothing changes from 4 GiB on, apart from the bound. |
+
+automemlimit reads the limit of either cgroup version. That path was checked with a mock cgroup tree, not under the kernel's enforcement. The memtables of a control node do not shrink.
