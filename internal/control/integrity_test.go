@@ -1,7 +1,10 @@
 package control
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,6 +38,24 @@ func removeTenantRecords(t *testing.T, member *testMember, keepsChecksum bool) {
 	}
 	require.NoError(t, database.Flush())
 	require.NoError(t, database.Close())
+	writePageChecksums(t, storePaths[0])
+}
+
+// writePageChecksums keeps the store from counting as one of an earlier release, which is scrubbed at its start.
+func writePageChecksums(t *testing.T, storePath string) {
+	const pageBytes = 4096
+	tablePaths, err := filepath.Glob(filepath.Join(storePath, "*.sst"))
+	require.NoError(t, err)
+	for _, path := range tablePaths {
+		table, err := os.ReadFile(path)
+		require.NoError(t, err)
+		var checksums []byte
+		for page := range slices.Chunk(table, pageBytes) {
+			checksums = binary.BigEndian.AppendUint32(checksums, crc32.ChecksumIEEE(page))
+		}
+		content := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(checksums)), checksums...)
+		require.NoError(t, os.WriteFile(strings.TrimSuffix(path, ".sst")+".crc", content, 0o600))
+	}
 }
 
 // As a leader, it would accept the tenant's name again, and assign other ids to all later tenants.

@@ -11,8 +11,12 @@ A replica resumes only after two agreeing comparisons, so that a voter that has 
 
 **Cost.** Each resumption takes 0.5 s longer, starts a generation and pauses collection.
 
-**Remaining.** The need for the entry is volatile. A voter that restarts between its resumption and the commit, or never heard of the halt, omits the entry if it leads next.
-The [storage nodes' positions](kb4-rollback-with-gateway-restart.md) then report the rollback, whose acceptance starts a generation: the script also passed on a build without the entry.
-So versions repeat only if those witnesses are down too. Saving the need was not built, because a stale record would suspend a healthy group at a later restart.
+**A restart before the entry.** The need for the entry was first volatile, so a voter that restarted between its resumption and the commit omitted the entry if it led next.
+The [storage nodes' positions](kb4-rollback-with-gateway-restart.md) then reported the rollback, and versions repeated only if those witnesses were down too.
+A file beside `conflicts.json` was rejected: it can outlast the entry, and a stale record would suspend a healthy group at a later restart.
+From feature level 3 on, the term of the resumption is a record of the store, flushed before the halt ends. The batch that applies the loss entry deletes it, so it is never stale
+(`TestResumedGroupAppendsOneLossEntryAcrossRestarts`).
+
+**Remaining.** A voter that answers both comparisons without having heard of the halt, and leads next. Halted peers repeat the conflict every tick, so all of those messages must be lost, and the witnesses must be down.
 
 **Test.** `TestHaltNamesBothHistoriesAndEndsWithTheNewestDisks`. The script now also restarts the gateway, which otherwise witnesses the rollback.

@@ -8,7 +8,8 @@
 
 **Fix.** It takes that of the node with the highest saved commit index, and then the newest log.
 
-**Remaining.** Two logs can be equal while a follower's store lacks the last entries. `--exclude` selects the other store.
+**Equal logs.** Two logs can be equal while one store lacks the last entries, because a store has no log of its own and a crash loses its memtables. The salvage then refuses, names the stores,
+and needs `--exclude` for all but one (`TestLastResortsWithEqualLogsNeedAnExclusion`). This also happens after a clean stop of all voters, where any choice is right.
 
 **Cost.** None.
 

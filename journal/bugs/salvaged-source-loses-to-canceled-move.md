@@ -10,6 +10,9 @@ Found by a model's reading of [the salvage without an ownership record](index-gr
 
 **Cost.** One root entry per canceled move, from feature level 2 on.
 
-**Remaining.** A source that cancels by itself while the root group has no leader, and is salvaged before there is one.
+**A cancellation that the root group never saw.** A source can cancel by itself while the root group has no leader, and be salvaged before there is one. No surviving record then tells a cancellation from a release,
+and each automatic choice can be wrong: a source that canceled has newer values, and one that released has begun to purge. Asking during the salvage was rejected, because the unreadable record is also the only sign that a move ran,
+so every such salvage would ask. The salvage now marks its claim with the phase "canceled" and the number 0. A route repair that finds an imported copy of a span in such a claim waits for `range move --accept-loss`,
+and neither group discards a head before that. The salvaged group stays suspended meanwhile (`TestOperatorDecidesAMoveWhoseOutcomeASalvageHasLost`).
 
 **Test.** `TestSalvagedSourceKeepsTheSpanOfACanceledMove`.

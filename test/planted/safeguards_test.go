@@ -20,6 +20,10 @@ var removedSafeguards = []struct {
 		substitution{"control/consensus/protocol/node.go", "if n.contradictsCommittedLog(m) {", "if false {"},
 	},
 	{
+		"checksums of log entries", "control/consensus", "TestDamagedEntryInTheLogFileDoesNotSpread",
+		substitution{"control/consensus/protocol/ready.go", "n.addOwnChecksums(ready.Entries)", ""},
+	},
+	{
 		"comparison of a snapshot's terms", "control/consensus", "TestSnapshotOfAnotherHistoryIsNotInstalled",
 		substitution{"control/consensus/term_records.go", "term != committed.Term", "false"},
 	},

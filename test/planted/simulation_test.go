@@ -28,6 +28,10 @@ var simulatedDefects = []struct {
 		substitution{"control/consensus/scrub.go", "digests.shouldReplaceStore(voters) &&", "false &&"},
 	},
 	{
+		"log entries have no checksum", "", simulation.Convergence,
+		substitution{"control/consensus/protocol/ready.go", "n.addOwnChecksums(ready.Entries)", ""},
+	},
+	{
 		"superseded process is admitted", "", simulation.OneProcess,
 		substitution{"cluster/incarnation/registry.go", "newest.GetId() != incarnation {", "false {"},
 	},

@@ -29,12 +29,20 @@ def damage_largest_tables(cluster, fraction):
         flip_bit(path, int(os.path.getsize(path) * fraction))
 
 
+def run_salvage_command(cluster, group_id, *arguments):
+    """Returns the completed process. If the command names stores with equal logs, it is repeated with only the first."""
+    command = [cluster.binary, "control", "salvage", "--group", str(group_id), "--credentials", cluster.get_credentials_path("c0"),
+               "--output", "salvaged", *arguments]
+    options = {"cwd": cluster.directory, "capture_output": True, "text": True, "errors": "replace"}
+    result = subprocess.run(command, **options)
+    tied_paths = result.stderr.partition("pass --exclude for the others:")[2].split()
+    return subprocess.run([*command, *(f"--exclude={path}" for path in tied_paths[1:])], **options) if tied_paths else result
+
+
 def salvage_root_group(cluster, *flags):
     """Returns whether the command succeeded, and its output."""
     shutil.rmtree(f"{cluster.directory}/salvaged", ignore_errors=True)
-    result = subprocess.run([cluster.binary, "control", "salvage", "--group", str(ROOT_GROUP), "--credentials", cluster.get_credentials_path("c0"),
-                             "--output", "salvaged", *flags, *[f"data/{name}" for name in cluster.control_names]],
-                            cwd=cluster.directory, capture_output=True, text=True, errors="replace")
+    result = run_salvage_command(cluster, ROOT_GROUP, *flags, *[f"data/{name}" for name in cluster.control_names])
     return result.returncode == 0, result.stdout + result.stderr
 
 

@@ -181,6 +181,9 @@ func (r *Replica) applyEntries(batch *pebble.Batch, entries []protocol.Committed
 		if err := entry.Verify(); err != nil {
 			return nil, 0, errors.Join(errStoreDamaged, err)
 		}
+		if err == nil {
+			err = r.machineStore.deleteResumedTerm(batch, entry)
+		}
 		if err != nil {
 			return nil, 0, fmt.Errorf("apply index=%d: %w", entry.Index, err)
 		}

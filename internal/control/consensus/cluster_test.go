@@ -47,6 +47,7 @@ type cluster struct {
 	entryBytes    int
 	// hasFixedTerms applies to the replicas that start afterwards.
 	hasFixedTerms bool
+	lossEntry     []byte // of the replicas that start afterwards
 	featureLevel  uint32 // of the nodes that start afterwards
 }
 
@@ -146,7 +147,7 @@ func (c *cluster) start(nodeID uint32) {
 
 func (c *cluster) startReplica(groupID uint32, replicaID uint64, genesis *consensus.Genesis) error {
 	node, history := c.nodes[consensus.GetReplicaNodeID(replicaID)], c.histories[groupID]
-	host, machine := node.host, &chainMachine{history: history}
+	host, machine := node.host, &chainMachine{history: history, lossEntry: c.lossEntry}
 	replica, err := host.StartReplica(consensus.ReplicaOptions{
 		GroupID: groupID, ReplicaID: replicaID, Machine: machine, Peers: listNodeIDs(9), Genesis: genesis,
 		Derived: machine,

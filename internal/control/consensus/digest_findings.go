@@ -1,11 +1,8 @@
 package consensus
 
 import (
-	"context"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
@@ -27,22 +24,16 @@ func (s *Store) readFindings() error {
 }
 
 func (s *Store) writeFindings(findings digestFindings) error {
-	value := protocol.AppendIDs(protocol.AppendIDs(nil, findings.conflicts), findings.unconfirmedCopies)
-	if err := s.DB.Set([]byte(findingsKey), value, pebble.NoSync); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), damagedFlushTimeout)
-	defer cancel()
-	return s.flushMemtables(ctx.Done())
+	return s.saveValue(findingsKey, protocol.AppendIDs(protocol.AppendIDs(nil, findings.conflicts), findings.unconfirmedCopies))
 }
 
-// needsSecondDigest reports a conflict, or a store of release 0.1.0, which may have lost tables without a trace.
+// needsSecondDigest reports a conflict, or a store that may be damaged without a trace.
 func (f digestFindings) needsSecondDigest() bool {
-	return len(f.conflicts) > 0 || slices.Contains(f.unconfirmedCopies, unrecordedCopies)
+	return len(f.conflicts) > 0 || slices.ContainsFunc(f.unconfirmedCopies, isStoreInDoubt)
 }
 
-// HasDiverged reports that the replica's state differs from a voter's or has never been scrubbed since release 0.1.0,
-// and that no independent voter confirms it. It takes no lock.
+// HasDiverged reports that the replica's state differs from a voter's or has tables of an earlier release that await
+// their first scrub, and that no independent voter confirms it. It takes no lock.
 func (r *Replica) HasDiverged() bool { return r.scrub.hasDiverged.Load() }
 
 // CheckIndependence fails while the replica's state is a copy of another's that no scrub has confirmed. Such a replica
@@ -66,18 +57,18 @@ func (r *Replica) restoreFindings() {
 	s, saved := &r.scrub, r.machineStore.savedFindings
 	s.digests = newDigestTable(r.ID())
 	s.digests.unconfirmedCopies[r.ID()] = slices.Clone(saved.unconfirmedCopies)
-	if s.hasUnrecordedCopies {
-		s.digests.addUnconfirmedCopy(unrecordedCopies, 0)
-		s.hasUnrecordedCopies = false
+	for _, id := range s.initialDoubts {
+		s.digests.addUnconfirmedCopy(id, 0)
 	}
 	for _, id := range saved.conflicts {
 		s.digests.isConflicting[id] = id != r.ID()
 	}
 	s.hasDiverged.Store(digestFindings{saved.conflicts, s.digests.unconfirmedCopies[r.ID()]}.needsSecondDigest())
 	s.isUnconfirmed.Store(s.isReplacing || slices.Contains(saved.unconfirmedCopies, r.ID()))
-	if !saved.equals(digestFindings{}) {
+	if !saved.equals(digestFindings{}) || len(s.initialDoubts) > 0 {
 		s.dueTick = 0
 	}
+	s.initialDoubts = nil
 }
 
 // getFindings runs under Host.mutex.

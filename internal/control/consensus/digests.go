@@ -6,8 +6,15 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
-// unrecordedCopies stands among the unconfirmed copies for those of release 0.1.0, which kept no list of them.
-const unrecordedCopies = 0
+// These stand among the unconfirmed copies for a doubt about the store itself. No replica has such an id.
+const (
+	// unrecordedCopies are those of release 0.1.0, which kept no list of them.
+	unrecordedCopies = 0
+	// unverifiedTables had no page checksums at a start, so they may have blocks of older tables.
+	unverifiedTables = 1 << 32
+)
+
+func isStoreInDoubt(id uint64) bool { return id == unrecordedCopies || id == unverifiedTables }
 
 // digestTable compares a replica's digest with those of its group's voters. Its methods take sorted voters.
 type digestTable struct {
@@ -46,7 +53,7 @@ func (t *digestTable) addDigest(from uint64, digest protocol.Digest, voters []ui
 	if t.hasMajority(own, voters) {
 		clear(t.isConflicting)
 		isConfirmed := func(id uint64) bool {
-			return id == unrecordedCopies || t.latest[id] == own && (id == t.ownID || own.Index > t.lastCopyIndex)
+			return isStoreInDoubt(id) || t.latest[id] == own && (id == t.ownID || own.Index > t.lastCopyIndex)
 		}
 		t.unconfirmedCopies[t.ownID] = slices.DeleteFunc(t.unconfirmedCopies[t.ownID], isConfirmed)
 	}

@@ -153,9 +153,12 @@ func (r *Replica) load(stored *logRecord) (store *Store, recovered protocol.Reco
 	switch {
 	case stored != nil && stored.kind == recordCheckpoint:
 		if !hasLengthFile(h.options.FS, h.directory.getStorePath(stored.groupID, stored.storeID)) {
-			r.scrub.dueTick, r.scrub.hasUnrecordedCopies = 0, true
+			r.scrub.initialDoubts = append(r.scrub.initialDoubts, unrecordedCopies)
 		}
 		store, recovered, err = h.recoverStore(stored)
+		if err == nil && store.hasUnverifiedTable() {
+			r.scrub.initialDoubts = append(r.scrub.initialDoubts, unverifiedTables)
+		}
 	case r.options.Genesis != nil && (stored == nil || stored.replicaID != 0): // A damaged store leaves no replica id.
 		store, recovered, err = h.createGenesis(r.GroupID(), r.ID(), r.options.Genesis)
 	default:
@@ -198,6 +201,7 @@ func (h *Host) recoverStore(stored *logRecord) (*Store, protocol.Recovered, erro
 		return nil, recovered, err
 	}
 	recovered.Applied, recovered.Membership, err = store.readMetadata(h.options.ClusterID)
+	recovered.ResumedTerm = store.resumedTerm.Load()
 	switch applied := recovered.Applied; {
 	case err != nil:
 	case applied.Index < stored.log.Base.Index:

@@ -25,10 +25,11 @@ func (s chainState) add(data []byte) chainState {
 // chainMachine stores every entry under its ordinal. Restore recomputes the state from all of them,
 // so an entry that a crash or a snapshot skipped or repeated changes the hash.
 type chainMachine struct {
-	history *history
-	pending chainState
-	onApply func(data []byte)
-	onClose func()
+	history   *history
+	pending   chainState
+	lossEntry []byte
+	onApply   func(data []byte)
+	onClose   func()
 
 	mutex sync.Mutex
 	store *consensus.Store
@@ -75,6 +76,8 @@ func (m *chainMachine) Commit(commitBatch func() error) error {
 	m.state = m.pending
 	return commitBatch()
 }
+
+func (m *chainMachine) BuildLossEntry([]uint32) []byte { return m.lossEntry }
 
 func (m *chainMachine) ListCheckedKinds() []byte { return nil }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/control/consensus"
 )
 
 func TestConflictOfARemovedWitnessDoesNotSpread(t *testing.T) {
@@ -26,4 +28,34 @@ func TestConflictOfARemovedWitnessDoesNotSpread(t *testing.T) {
 	s.deliverAll(matchAny)
 	require.Nil(t, s.getReplica(1).GetConflict())
 	s.commit(testGroup, 1)
+}
+
+func TestResumedGroupAppendsOneLossEntryAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	s := newSchedule(t, 3, lagNone)
+	conflict := consensus.Conflict{Witness: makeVoters(1)[0], Leader: makeVoters(2)[0], Index: 2}
+	s.getReplica(1).Halt(conflict)
+	s.requireHalt()
+	for _, nodeID := range s.listRunning() {
+		require.NoError(t, s.getReplica(nodeID).Resume(*s.getReplica(nodeID).GetConflict()))
+	}
+	s.lossEntry = []byte("loss")
+	expectedCount := s.getState(2).count + 1
+	for round := range 3 {
+		for _, nodeID := range s.listRunning() {
+			s.restart(nodeID)
+		}
+		s.network = nil
+		s.commit(testGroup, 2)
+		expectedCount += 2
+		require.Equal(t, expectedCount, s.getState(s.waitForLeader(testGroup)).count)
+		s.waitUntil("all replicas have applied the log", func() bool {
+			return min(s.getState(1).count, s.getState(2).count, s.getState(3).count) == expectedCount
+		})
+		if round > 0 { // The first restart after the loss entry replays it.
+			for _, nodeID := range s.listRunning() {
+				require.NoError(t, s.getDatabase(nodeID).Flush())
+			}
+		}
+	}
 }

@@ -40,7 +40,7 @@ type scrubState struct {
 	rebuiltIndex   uint64 // the last rebuild entry, or the scrub for which this replica proposed one
 	isReplacing    bool   // the store was set aside, and no snapshot is installed yet
 
-	hasUnrecordedCopies bool // the store that the replica starts with is from release 0.1.0
+	initialDoubts []uint64 // unrecordedCopies and unverifiedTables, if they apply to the store that the replica starts with
 
 	scan *scrubScan // owned by the scrub task
 

@@ -65,7 +65,7 @@ func (s *scrubScan) runStep(throttle *pace.Throttle) (byteCount int64, isDone bo
 	switch {
 	case !s.hasListedTables:
 		s.hasListedTables = true
-		s.tablePaths, err = s.listTablePaths()
+		s.tablePaths, err = s.store.listTablePaths()
 		return 0, false, errors.Join(err, s.store.manifest.Load().verifyRecords(s.fs))
 	case len(s.tablePaths) > 0:
 		path := s.tablePaths[0]
@@ -83,10 +83,10 @@ func (s *scrubScan) runStep(throttle *pace.Throttle) (byteCount int64, isDone bo
 	}
 }
 
-func (s *scrubScan) listTablePaths() (paths []string, err error) {
-	levels, err := s.store.DB.SSTables()
+func (s *Store) listTablePaths() (paths []string, err error) {
+	levels, err := s.DB.SSTables()
 	for _, table := range slices.Concat(levels...) {
-		paths = append(paths, s.fs.PathJoin(s.store.path, table.BackingSSTNum.String()+tableSuffix))
+		paths = append(paths, s.tables.PathJoin(s.path, table.BackingSSTNum.String()+tableSuffix))
 	}
 	return paths, err
 }
@@ -94,7 +94,7 @@ func (s *scrubScan) listTablePaths() (paths []string, err error) {
 func (s *scrubScan) verifyTable(path string, work *pace.Work) (byteCount int64, err error) {
 	file, err := s.store.tables.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if paths, listErr := s.listTablePaths(); !slices.Contains(paths, path) {
+		if paths, listErr := s.store.listTablePaths(); !slices.Contains(paths, path) {
 			return 0, listErr // A compaction has replaced the table.
 		}
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -35,8 +36,9 @@ type Store struct {
 	compactions     compactionThrottle
 	manifest        atomic.Pointer[syncedManifest]
 	referenceCount  atomic.Int64
-	isDamaged       atomic.Bool // a read has failed, or a scrub has selected the store for replacement
-	isObsolete      atomic.Bool // the log no longer names this store
+	isDamaged       atomic.Bool   // a read has failed, or a scrub has selected the store for replacement
+	isObsolete      atomic.Bool   // the log no longer names this store
+	resumedTerm     atomic.Uint64 // the value of resumedTermKey, or 0
 	onClose         func(closeErr error)
 	checksum        uint64          // of the checked records; owned by the apply task
 	lastCheckedKeys map[byte]string // by kind, an upper bound of the keys; owned by the apply task
@@ -166,8 +168,18 @@ func (s *Store) readValue(key string, decode func(*protocol.Decoder)) error {
 	return errors.Join(err, closer.Close())
 }
 
+// saveValue durably sets one of the host's keys outside the apply task.
+func (s *Store) saveValue(key string, value []byte) error {
+	if err := s.DB.Set([]byte(key), value, pebble.NoSync); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), damagedFlushTimeout)
+	defer cancel()
+	return s.flushMemtables(ctx.Done())
+}
+
 // readMetadata returns the applied position and membership of a store that is not being written,
-// and loads its findings.
+// and loads the host's other records.
 func (s *Store) readMetadata(clusterID string) (applied protocol.Position, membership Membership, err error) {
 	version, foundClusterID := uint64(formatVersion), clusterID
 	err = s.readValue(membershipKey, func(decoder *protocol.Decoder) {
@@ -180,7 +192,7 @@ func (s *Store) readMetadata(clusterID string) (applied protocol.Position, membe
 		applied, err = s.readApplied()
 	}
 	if err == nil {
-		err = s.readFindings()
+		err = errors.Join(s.readFindings(), s.readResumedTerm())
 	}
 	return applied, membership, err
 }

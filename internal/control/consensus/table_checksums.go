@@ -43,6 +43,28 @@ func (fs *checksummedFS) getChecksums(path string) (checksums []byte, isKnown bo
 	return checksums, isKnown
 }
 
+func (fs *checksummedFS) loadChecksums(path string) (isKnown bool, err error) {
+	if _, isKnown := fs.getChecksums(path); isKnown {
+		return true, nil
+	}
+	checksumsPath, _ := getChecksumsPath(path)
+	data, err := wal.ReadDamagedFile(fs.FS, checksumsPath)
+	if !hasValidChecksum(data) {
+		return false, err
+	}
+	fs.checksumsByPath.Store(path, data[crc32.Size:])
+	return true, nil
+}
+
+// hasUnverifiedTable reports a table in the MANIFEST that has no intact checksum file.
+func (s *Store) hasUnverifiedTable() bool {
+	paths, _ := s.listTablePaths() // It fails only with options.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		isKnown, _ := s.tables.loadChecksums(path) // After an error, the table counts as unverified.
+		return !isKnown
+	})
+}
+
 func (fs *checksummedFS) saveChecksums(path string, checksums []byte) error {
 	fs.checksumsByPath.Store(path, checksums)
 	checksumsPath, _ := getChecksumsPath(path)
@@ -76,14 +98,10 @@ func (fs *checksummedFS) Create(path string, category vfs.DiskWriteCategory) (vf
 }
 
 func (fs *checksummedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	checksumsPath, isTable := getChecksumsPath(path)
-	if _, isKnown := fs.getChecksums(path); isTable && !isKnown {
-		data, err := wal.ReadDamagedFile(fs.FS, checksumsPath)
-		if isResourceShortage(err) {
+	_, isTable := getChecksumsPath(path)
+	if isTable {
+		if _, err := fs.loadChecksums(path); isResourceShortage(err) {
 			return nil, err
-		}
-		if hasValidChecksum(data) {
-			fs.checksumsByPath.Store(path, data[crc32.Size:])
 		}
 	}
 	file, err := fs.FS.Open(path, options...)

@@ -60,7 +60,7 @@ func (f *tableFixture) compactTables() {
 }
 
 func (f *tableFixture) readNewestTable() (path string, content []byte) {
-	paths, err := (&scrubScan{store: f.store, fs: f.fs}).listTablePaths()
+	paths, err := f.store.listTablePaths()
 	require.NoError(f.t, err)
 	content, err = wal.ReadDamagedFile(f.fs, slices.Max(paths))
 	require.NoError(f.t, err)

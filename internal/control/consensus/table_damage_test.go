@@ -47,7 +47,7 @@ func TestDamagedTableYieldsNoWrongRecord(t *testing.T) {
 						require.NoError(t, store.DB.Set(fmt.Append(nil, index), expected[index], pebble.NoSync))
 					}
 					require.NoError(t, store.DB.Flush())
-					paths, err := (&scrubScan{store: store, fs: filesystem}).listTablePaths()
+					paths, err := store.listTablePaths()
 					require.NoError(t, err)
 					file, err := filesystem.Open(slices.Max(paths))
 					require.NoError(t, err)

@@ -56,6 +56,9 @@ func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error 
 		claims, err = d.sealGroups(ctx)
 	}
 	if err == nil {
+		err = d.decideImports(ctx, claims, adoption)
+	}
+	if err == nil {
 		err = d.assignSpans(ctx, claims, adoption)
 	}
 	if err != nil {

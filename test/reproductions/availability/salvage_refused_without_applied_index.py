@@ -4,10 +4,9 @@
 """
 import json
 import os
-import subprocess
 
 from cluster import FIRST_INDEX_GROUP, Cluster, assert_behavior, flip_bit, make_values, run_scenario, wait_until
-from salvage_steps import accept_rollback_and_read, truncate_logs
+from salvage_steps import accept_rollback_and_read, run_salvage_command, truncate_logs
 
 IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
 FIRST_BLOCK_OFFSET = 20
@@ -28,9 +27,8 @@ def run_salvage():
                 flip_bit(largest_path, os.path.getsize(largest_path) // 4)
             else:
                 flip_bit(paths[-1], FIRST_BLOCK_OFFSET)
-        result = subprocess.run([cluster.binary, "control", "salvage", "--group", str(FIRST_INDEX_GROUP), "--credentials", cluster.get_credentials_path("c0"),
-                                 "--output", "salvaged", "--accept-rollback", "--ignore-manifests", *map(cluster.get_data_directory, cluster.control_names)],
-                                cwd=cluster.directory, capture_output=True, text=True)
+        result = run_salvage_command(cluster, FIRST_INDEX_GROUP, "--accept-rollback", "--ignore-manifests",
+                                     *map(cluster.get_data_directory, cluster.control_names))
         output = (result.stdout + result.stderr).replace(cluster.directory + "/", "")
         assert_behavior(result.returncode == 0, f"salvage recovered 0 of {len(values)} keys, with --accept-rollback and --ignore-manifests: {output}")
         for name in cluster.control_names:

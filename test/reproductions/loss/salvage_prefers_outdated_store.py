@@ -5,11 +5,10 @@ CERTKV_OMIT_TRIGGER=1 names the directory of c0 last instead of first.
 """
 import json
 import os
-import subprocess
 import time
 
 from cluster import FIRST_INDEX_GROUP, Cluster, assert_behavior, flip_bit, has_wrong_answer, make_values, require_setup, run_scenario, wait_until
-from salvage_steps import accept_rollback_and_read, truncate_logs
+from salvage_steps import accept_rollback_and_read, run_salvage_command, truncate_logs
 
 IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
 FIRST_BLOCK_OFFSET = 20
@@ -28,9 +27,7 @@ def run_salvage():
         for name in cluster.control_names:
             flip_bit(cluster.find_index_files(name, "*.sst")[-1], FIRST_BLOCK_OFFSET)
         names = ["c1", "c2", "c0"] if IS_TRIGGER_OMITTED else cluster.control_names
-        result = subprocess.run([cluster.binary, "control", "salvage", "--group", str(FIRST_INDEX_GROUP), "--credentials", cluster.get_credentials_path("c0"),
-                                 "--output", "salvaged", "--accept-rollback", *map(cluster.get_data_directory, names)],
-                                cwd=cluster.directory, capture_output=True, text=True)
+        result = run_salvage_command(cluster, FIRST_INDEX_GROUP, "--accept-rollback", *map(cluster.get_data_directory, names))
         print((result.stdout + result.stderr).replace(cluster.directory + "/", ""))
         require_setup(result.returncode == 0, f"salvage has returncode={result.returncode}")
         for name in cluster.control_names:

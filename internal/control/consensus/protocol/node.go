@@ -40,6 +40,8 @@ type Recovered struct {
 	Log        Log
 	Applied    Position
 	Membership Membership // as of Applied
+	// ResumedTerm is the term in which a halt ended, or 0 if a loss entry follows it up to Applied.
+	ResumedTerm uint64
 }
 
 // Node is one replica. It is not safe for concurrent use.
@@ -91,6 +93,7 @@ func NewNode(config Config, recovered Recovered) (*Node, error) {
 		config: config, log: recovered.Log, durableLast: recovered.Log.Last(),
 		emittedIndex: recovered.Applied.Index, applied: recovered.Applied, membership: recovered.Membership,
 		proposals: map[uint64]proposal{}, lastHeard: map[uint64]uint64{}, bytesSinceCompaction: config.RetainedLogBytes,
+		resumedTerm: recovered.ResumedTerm,
 	}
 	state := &n.log.HardState
 	state.Commit = max(state.Commit, n.applied.Index)

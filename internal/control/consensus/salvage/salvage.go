@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -110,10 +111,14 @@ func RebuildGroup(ctx context.Context, options Options) (result *Result, err err
 		}
 	}
 	log := tree.buildLog(newest)
-	if store := result.findLastResort(log); store != nil {
+	if stores := result.findLastResorts(log); len(stores) > 0 {
+		store := stores[0]
 		loss := fmt.Sprintf("no store has a readable applied index, and %s may lack the latest changes: older values and deleted keys may return", store.Path)
 		if err := result.addRollback(loss, options.Overrides); err != nil {
 			return result, err
+		}
+		if len(stores) > 1 {
+			return result, newTieError(stores)
 		}
 		store.Applied, store.SkipReason, log = tree.newest, "", tree.buildLog(tree.newest)
 	}
@@ -194,17 +199,30 @@ func inspectStore(path string, overrides Overrides) (store *Store, err error) {
 	return store, nil
 }
 
-// findLastResort returns, if there is no other source, the store with an unreadable applied index whose node was furthest
-// along. Replaying an entry that it already has could undo a later one, so it must count as being at the end of the log.
-func (r *Result) findLastResort(log protocol.Log) *Store {
+// findLastResorts returns, if there is no other source, the stores with an unreadable applied index whose nodes were furthest
+// along. Replaying an entry that one already has could undo a later one, so it must count as being at the end of the log.
+func (r *Result) findLastResorts(log protocol.Log) []*Store {
 	candidates := slices.DeleteFunc(slices.Clone(r.Stores), func(store *Store) bool { return store.SkipReason != unreadableAppliedReason })
 	if len(candidates) == 0 || startsAtGenesis(log) || slices.ContainsFunc(r.Stores, func(store *Store) bool { return store.SkipReason == "" }) {
 		return nil
 	}
-	return slices.MaxFunc(candidates, func(a, b *Store) int {
+	compareLogs := func(a, b *Store) int {
 		return cmp.Or(cmp.Compare(a.ownLog.maxCommitIndex, b.ownLog.maxCommitIndex),
 			cmp.Compare(a.ownLog.newest.Term, b.ownLog.newest.Term), cmp.Compare(a.ownLog.newest.Index, b.ownLog.newest.Index))
-	})
+	}
+	newest := slices.MaxFunc(candidates, compareLogs)
+	return slices.DeleteFunc(candidates, func(store *Store) bool { return compareLogs(store, newest) != 0 })
+}
+
+// newTieError leaves the choice to the operator, because a store lacks the entries that its node had not flushed.
+func newTieError(stores []*Store) error {
+	var paths []string
+	for _, store := range stores {
+		paths = append(paths, store.Path)
+	}
+	return fmt.Errorf("no store has a readable applied index, and these have equal logs, although some may lack the last entries; "+
+		"keep one whose node was stopped cleanly, or else the one with the newest table file, and pass --exclude for the others:\n%s",
+		strings.Join(paths, "\n"))
 }
 
 func startsAtGenesis(log protocol.Log) bool {

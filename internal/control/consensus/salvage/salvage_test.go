@@ -325,3 +325,23 @@ func TestLastResortIsTheStoreOfTheNewestLog(t *testing.T) {
 	_, unknownCount := f.rebuildAndCheck(options)
 	require.Less(t, unknownCount, keyCount/2)
 }
+
+func TestLastResortsWithEqualLogsNeedAnExclusion(t *testing.T) {
+	f := newFixture(t, 1)
+	options := f.makeOptions(false, nil)
+	options.Inventories, options.AcceptsRollback = nil, true
+	var storePaths []string
+	for _, appliedIndex := range []uint64{8, lastIndex} {
+		storePath, tablePaths := f.writeStore(appliedIndex)
+		f.flipBit(tablePaths[len(tablePaths)-1], 0.001)
+		storePaths = append(storePaths, storePath)
+		options.Inventories = append(options.Inventories, &consensus.Inventory{
+			StorePaths: []string{storePath}, LogFragments: []protocol.Log{f.getFragment(6, lastIndex)}, ReplicaID: 1,
+		})
+	}
+	_, err := RebuildGroup(t.Context(), options)
+	require.ErrorContains(t, err, "--exclude for the others:\n"+storePaths[0]+"\n"+storePaths[1])
+	options.ExcludedStorePaths = storePaths[:1]
+	_, unknownCount := f.rebuildAndCheck(options)
+	require.Less(t, unknownCount, keyCount/2)
+}

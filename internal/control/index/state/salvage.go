@@ -164,9 +164,10 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 	batch := s.next.store.DB.NewBatch()
 	defer batch.Close()
 	if s.unknown.Contains([]byte{store.OwnershipPrefix}) {
-		// Without a move number, this claim yields to that of any group to which a span has moved since.
+		// Without a move number, this claim yields to that of any group to which a span has moved since. The phase
+		// tells the route repair that a copy which another group has only imported may be outdated.
 		s.batch, s.next.Ownership = batch, &wire.Ownership{FeatureLevel: s.next.Ownership.FeatureLevel}
-		if err := s.saveOwnership(s.RoutedSpans, nil); err != nil {
+		if err := s.saveOwnership(s.RoutedSpans, &wire.MoveProgress{Phase: PhaseCanceled}); err != nil {
 			return nil, err
 		}
 		losses = append(losses, "the record of the group's ranges is unreadable: they were taken from the routes of the saved map")

@@ -60,6 +60,7 @@ func TestSalvageWithoutAnOwnershipRecordNamesOrKeepsHiddenHeads(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, machine.Restore(&consensus.Store{DB: database}))
 		require.True(t, machine.next.Owns(key))
+		require.True(t, machine.next.Ownership.Move.EqualVT(&wire.MoveProgress{Phase: PhaseCanceled}))
 		head, err := machine.readHead(key)
 		require.NoError(t, err)
 		require.NoError(t, database.Close())
