@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/peerhealth"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/gateway/nodehealth"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -16,7 +16,7 @@ import (
 type Client struct {
 	*node.Base
 	offers           valueOffers
-	health           *nodehealth.Tracker
+	health           peerhealth.Tracker
 	leaders          *leaderTracker
 	clocks           groupClocks
 	positions        commitPositions
@@ -29,7 +29,7 @@ type Client struct {
 
 // Start returns a client whose background work runs until base is closed.
 func Start(base *node.Base, metrics promauto.Factory) *Client {
-	c := &Client{Base: base, health: nodehealth.NewTracker(), leaders: startLeaderTracker(base)}
+	c := &Client{Base: base, leaders: startLeaderTracker(base)}
 	c.offers.byGroup = map[uint32]groupOffers{}
 	c.clocks.byGroup = map[uint32]groupClock{}
 	c.positions.byGroup = map[uint32]*wire.CommitPosition{}

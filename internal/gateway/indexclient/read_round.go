@@ -76,10 +76,7 @@ func (r *readRound) selectConfirmers(current *clustermap.Map, batch *lookupBatch
 		case nodeID == batch.leader.NodeID || !current.IsUp(nodeID):
 		case slices.Contains(confirmers, nodeID):
 			missingCount--
-		case r.client.health.IsSlow(nodeID):
-			if r.client.health.TakeProbe(nodeID) {
-				r.client.requestTerms(current, nodeID, func([]*wire.ReplicaTerm) {})
-			}
+		case r.client.isSlowVoter(current, nodeID):
 		case slices.ContainsFunc(r.batches, func(other *lookupBatch) bool { return other.leader.NodeID == nodeID }):
 			candidates = slices.Insert(candidates, 0, nodeID)
 		default:
@@ -92,9 +89,18 @@ func (r *readRound) selectConfirmers(current *clustermap.Map, batch *lookupBatch
 	return append(confirmers, candidates[:max(missingCount, 0)]...), true
 }
 
+// isSlowVoter also probes a slow node, so that it is used again once it answers.
+func (c *Client) isSlowVoter(current *clustermap.Map, nodeID uint32) bool {
+	isSlow, shouldProbe := c.health.CheckSlow(nodeID)
+	if shouldProbe {
+		c.requestTerms(current, nodeID, func([]*wire.ReplicaTerm) {})
+	}
+	return isSlow
+}
+
 func (c *Client) requestTerms(current *clustermap.Map, nodeID uint32, done func([]*wire.ReplicaTerm)) {
 	wire.GetTerms.Start(c.Router.Client, current.GetTarget(nodeID), &wire.Empty{}, nil, termTimeout, func(response *wire.GetTermsResponse, err error) {
-		c.health.Record(nodeID, len(response.GetReplicas()) > 0 && err == nil)
+		c.health.RecordCall(nodeID, len(response.GetReplicas()) > 0 && err == nil, time.Now())
 		done(response.GetReplicas())
 	})
 }

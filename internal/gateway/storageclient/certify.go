@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/peerhealth"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/buffer"
@@ -77,13 +78,13 @@ func (u *Upload) JoinParts() []byte {
 type Certification struct {
 	TenantID uint64
 	Upload   *Upload
-	// IsDuplicate makes the next round ask all members for renewals. It must follow from the tenant's own keys.
+	// IsDuplicate makes the next round ask all members to verify their copies again. It must follow from the tenant's own keys.
 	IsDuplicate bool
 	// IsRenewalOnly is set if Upload has no bytes.
 	IsRenewalOnly bool
 	// Epoch is that of the last receipts. The next round uses it unless the placement group needs a newer one.
 	Epoch uint64
-	// holders probably stored the body in an earlier round, and are asked only to renew their receipts.
+	// holders probably stored the body in an earlier round, and are asked only to verify it again.
 	holders []uint32
 	// roundCount is the number of rounds that were cut short to ask a failed member again.
 	roundCount int
@@ -96,7 +97,7 @@ type storeRound struct {
 	epoch  uint64
 	upload *Upload
 	waiter *eventloop.Task
-	timing roundTiming
+	timing peerhealth.StoreRound
 	// The node cacheNodeID caches the body for tenantID.
 	tenantID    uint64
 	cacheNodeID uint32
@@ -136,8 +137,8 @@ func (r *storeRound) takeResult() (result storeResult, ok bool) {
 
 type storeTask struct {
 	*storeRound
-	nodeID    uint32
-	isRenewal bool
+	nodeID           uint32
+	isReverification bool
 }
 
 type storeResult struct {
@@ -230,7 +231,7 @@ func (c *Client) waitForWindows(task *eventloop.Task, certification *Certificati
 		current, now, openCount := c.Maps.Get(), time.Now(), 0
 		targets := selectTargets(make([]uint32, 0, clustermap.CopyCount), current, current.FindPlacementGroup(certification.Upload.Hash).GetMembers())
 		for _, nodeID := range targets {
-			if slices.Contains(certification.holders, nodeID) || c.windows.isOpen(connectionKey{nodeID, lane}, now, deadline) {
+			if slices.Contains(certification.holders, nodeID) || c.health.IsWindowOpen(nodeID, lane, now, deadline) {
 				openCount++
 			}
 		}
@@ -263,8 +264,10 @@ func selectTargets(scratch []uint32, current *clustermap.Map, members []uint32) 
 
 func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
 	targets := selectTargets(make([]uint32, 0, clustermap.CopyCount), current, members)
-	round.timing = roundTiming{startedAt: time.Now(), transferTime: estimateTransferTime(round.upload.Size), pendingNodeIDs: append(round.targetArray[:0], targets...)}
-	round.timing.hasRenewal = len(holders) > 0
+	round.timing = peerhealth.StoreRound{
+		StartedAt: time.Now(), TransferTime: estimateTransferTime(round.upload.Size),
+		PendingNodeIDs: append(round.targetArray[:0], targets...), HasReverification: len(holders) > 0,
+	}
 	for _, nodeID := range targets {
 		c.startStore(storeTask{round, nodeID, slices.Contains(holders, nodeID)})
 	}
@@ -284,7 +287,7 @@ func (c *Client) startMissingStores(round *storeRound, members, askedIDs, holder
 
 func (c *Client) startStore(task storeTask) {
 	task.upload.otherUserCount.Add(1)
-	if size := task.upload.Size; task.isRenewal || size <= maxBatchedBodySize {
+	if size := task.upload.Size; task.isReverification || size <= maxBatchedBodySize {
 		c.stores.Add(task)
 	} else {
 		c.sendStoreRequest(selectUnbatchedLane(size), task.nodeID, []storeTask{task})
@@ -325,19 +328,19 @@ func (c *Client) sendStores(tasks []storeTask) {
 func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTask) {
 	items, attachments := make([]wire.StoreItem, len(tasks)), make([][]byte, 0, len(tasks))
 	request := &wire.StoreBodiesRequest{Items: make([]*wire.StoreItem, len(tasks))}
-	window, byteCount := connectionKey{nodeID, lane}, 0
+	byteCount := 0
 	for index, task := range tasks {
 		item := &items[index]
-		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(task.upload.Size), task.epoch, task.isRenewal
+		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(task.upload.Size), task.epoch, task.isReverification
 		if request.Items[index] = item; nodeID == task.cacheNodeID {
 			item.CacheTenantId = task.tenantID
 		}
-		if !task.isRenewal {
+		if !task.isReverification {
 			attachments = append(attachments, task.upload.Parts...)
 			byteCount += task.upload.Size
 		}
 	}
-	c.windows.recordRequest(window, byteCount)
+	c.health.StartStore(nodeID, lane, byteCount)
 	c.damage.startRequest(request)
 	if c.Maps.Get().Nodes[c.Identity.NodeID].GetIncarnation() != c.Incarnation {
 		request.UnregisteredIncarnation = c.Incarnation
@@ -348,7 +351,7 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 			err = fmt.Errorf("%d results for %d bodies", len(response.Results), len(tasks))
 		}
 		now := time.Now()
-		c.windows.recordResult(window, byteCount, err == nil, now)
+		c.health.FinishStore(nodeID, lane, byteCount, err == nil, now)
 		for index, task := range tasks {
 			result := storeResult{nodeID: nodeID, err: err}
 			if err == nil {
@@ -356,13 +359,13 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 			}
 			if !result.isStored() {
 				c.damage.add(c.Maps.Get().FindPlacementGroup(task.upload.Hash).Prefix, nodeID)
-			} else if !task.isRenewal {
-				c.fullNodes.recordWrite(nodeID, task.upload.Size, task.timing.startedAt)
+			} else if !task.isReverification {
+				c.fullNodes.recordWrite(nodeID, task.upload.Size, task.timing.StartedAt)
 			}
 			if err != nil {
 				task.upload.mayBeQueued.Store(true)
 			}
-			c.lateness.recordAnswer(&task.timing, nodeID, result.isStored(), now)
+			c.health.RecordStoreResult(&task.timing, nodeID, result.isStored(), now)
 			task.upload.Release()
 			task.addResult(result)
 		}

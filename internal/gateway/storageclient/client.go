@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/peerhealth"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/gateway/nodehealth"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -24,14 +24,11 @@ const verifyTimeout = 3 * time.Second
 // Client batches the transfers of many tasks. It is safe for concurrent use.
 type Client struct {
 	*node.Base
-	health    *nodehealth.Tracker
+	health    peerhealth.Tracker
 	stores    *eventloop.Batcher[storeTask]
 	fetches   *eventloop.Batcher[fetchTask]
 	fullNodes fullNodes
 	damage    damageSet
-	windows   sendWindows
-	backlogs  fetchBacklogs
-	lateness  *latenessTracker
 	hedges    prometheus.Counter
 	// hasUnreadInput is rpc.Client.HasUnreadInput.
 	hasUnreadInput func(rpc.Target, rpc.Lane) bool
@@ -42,13 +39,16 @@ type Client struct {
 
 // Start returns a client whose background work runs until base is closed.
 func Start(base *node.Base, metrics promauto.Factory) *Client {
-	c := &Client{Base: base, health: nodehealth.NewTracker(), lateness: newLatenessTracker(), hasUnreadInput: base.Router.Client.HasUnreadInput}
+	c := &Client{Base: base, hasUnreadInput: base.Router.Client.HasUnreadInput}
 	c.stores = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetStoreTime, c.sendStores)
 	c.fetches = eventloop.NewBatcher(base.Loop, c.sendFetches) // they follow the paced lookups
 	c.hedges = metrics.NewCounter(prometheus.CounterOpts{Name: "hedges_total", Help: "Body fetches that outlasted the hedge delay."})
 	base.Go(c.trackSettledEpoch)
 	return c
 }
+
+// TakeStoreCounts returns the late and timely writes since its last call, for a heartbeat.
+func (c *Client) TakeStoreCounts() []*wire.StoreCounts { return c.health.TakeStoreCounts(time.Now()) }
 
 // A put that used a new epoch at once would often wait for a storage node or leader to learn it. The
 // delay must stay well below the time between an epoch and its fence.

@@ -118,9 +118,11 @@ func (f *bodyFetch) handleTimeout() {
 	isPostponed := f.postponeHedge(c.hasUnreadInput(c.Maps.Get().GetTarget(lastSource), f.lane))
 	f.setTimerLocked()
 	f.mutex.Unlock()
-	if !isPostponed && (c.backlogs.getBacklog(connectionKey{lastSource, f.lane}).isSilent() || c.fetchLatencies[f.lane].tryTakeHedge()) {
+	now := time.Now()
+	// A fetch needs no hedge budget to leave a silent connection.
+	if !isPostponed && (c.health.IsSilent(lastSource, f.lane, now) || c.fetchLatencies[f.lane].tryTakeHedge()) {
 		c.hedges.Inc()
-		c.health.Record(lastSource, false)
+		c.health.RecordCall(lastSource, false, now)
 		f.askNextSource()
 	}
 }

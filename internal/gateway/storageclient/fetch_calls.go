@@ -52,7 +52,7 @@ func (c *Client) sendFetch(task fetchTask) {
 		NeedsTree: task.tree == nil && task.selected.Len() < task.size,
 	}
 	start := time.Now()
-	c.backlogs.recordRequest(connectionKey{task.nodeID, task.lane}, start)
+	c.health.StartFetch(task.nodeID, task.lane, start)
 	wire.FetchChunks.On(task.lane).StartDownload(c.Router.Client, c.Maps.Get().GetTarget(task.nodeID), request, nil, transferTimeout,
 		func(response *wire.FetchChunksResponse, attachment *rpc.AttachmentReader, err error) {
 			defer c.recordFetchCall(task.lane, task.nodeID, start, err)
@@ -77,7 +77,7 @@ func (c *Client) sendFetchBatch(nodeID uint32, tasks []fetchTask) {
 		}
 	}
 	start := time.Now()
-	c.backlogs.recordRequest(connectionKey{nodeID, rpc.LaneData}, start)
+	c.health.StartFetch(nodeID, rpc.LaneData, start)
 	wire.FetchBodies.StartDownload(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, nil, transferTimeout,
 		func(response *wire.FetchBodiesResponse, attachment *rpc.AttachmentReader, err error) {
 			defer c.recordFetchCall(rpc.LaneData, nodeID, start, err)
@@ -93,9 +93,11 @@ func (c *Client) sendFetchBatch(nodeID uint32, tasks []fetchTask) {
 }
 
 func (c *Client) recordFetchCall(lane rpc.Lane, nodeID uint32, start time.Time, err error) {
-	c.backlogs.recordResult(connectionKey{nodeID, lane}, start, time.Now())
-	if c.health.Record(nodeID, err == nil); err == nil {
-		c.fetchLatencies[lane].observe(time.Since(start))
+	now := time.Now()
+	c.health.FinishFetch(nodeID, lane, start, now)
+	c.health.RecordCall(nodeID, err == nil, now)
+	if err == nil {
+		c.fetchLatencies[lane].observe(now.Sub(start))
 	}
 }
 

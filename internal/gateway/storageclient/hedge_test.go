@@ -12,7 +12,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/gateway/nodehealth"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/eventloop/eventlooptest"
 )
@@ -48,7 +47,7 @@ func TestHedgeIsPostponedWhileTheGatewayIsBehind(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			base := &node.Base{Maps: clustermap.NewHolder(), Loop: eventlooptest.StartLoop(t)}
 			base.Maps.Publish(&clustermap.Map{Epoch: 1, Nodes: map[uint32]*wire.Node{1: {Id: 1}, 2: {Id: 2}}})
-			c := &Client{Base: base, health: nodehealth.NewTracker(), hedges: prometheus.NewCounter(prometheus.CounterOpts{})}
+			c := &Client{Base: base, hedges: prometheus.NewCounter(prometheus.CounterOpts{})}
 			sent, results, checkCount, hedgeCount := make(chan fetchTask, 2), make(chan FetchResult, 1), 0, 0
 			c.fetches = eventloop.NewBatcher(base.Loop, func(tasks []fetchTask) {
 				for _, task := range tasks {

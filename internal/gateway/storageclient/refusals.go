@@ -15,16 +15,16 @@ const (
 	// A refusal after a longer gap starts the delay again.
 	maxFullRefusalGap = time.Minute
 
-	fullRemedy = "add storage nodes, or delete keys and run `certkv reconcile`"
+	diskFullHint = "add storage nodes, or delete keys and run `certkv reconcile`"
 )
 
 // ErrFull means that another round would fail too.
-var ErrFull = errors.New("the storage nodes of this value are full; " + fullRemedy)
+var ErrFull = errors.New("the storage nodes of this value are full; " + diskFullHint)
 
 func describeRefusal(status wire.StoreStatus) error {
 	switch status {
 	case wire.StoreStatus_STORE_STATUS_FULL:
-		return errors.New("its disk is full; " + fullRemedy)
+		return errors.New("its disk is full; " + diskFullHint)
 	case wire.StoreStatus_STORE_STATUS_FAILED:
 		return errors.New("its disk has failed, or the bytes were damaged in transit; read the node's log")
 	case wire.StoreStatus_STORE_STATUS_STALE_EPOCH:

@@ -32,6 +32,7 @@ func selectCacheNode(members []uint32, hash body.Hash, size int) uint32 {
 func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.Lane, maxDelay time.Duration) []uint32 {
 	group := current.FindPlacementGroup(body.Hash(head.Hash))
 	cacheNodeID := selectCacheNode(group.GetMembers(), body.Hash(head.Hash), int(head.Size))
+	now := time.Now()
 	var ranked []uint64 // each has a rank in its upper half and a node id in its lower half
 	for position, nodeID := range slices.Concat(head.Witnesses, group.GetMembers(), group.GetPreviousMembers()) {
 		node := current.Nodes[nodeID]
@@ -48,7 +49,7 @@ func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.
 		if !slices.Contains(group.GetMembers(), nodeID) {
 			rank |= nonMemberPenalty
 		}
-		isOverdue := c.backlogs.getBacklog(connectionKey{nodeID, lane}).exceedsDelay(maxDelay) && !c.hasUnreadInput(current.GetTarget(nodeID), lane)
+		isOverdue := c.health.HasOverdueFetch(nodeID, lane, maxDelay, now) && !c.hasUnreadInput(current.GetTarget(nodeID), lane)
 		if !current.IsUp(nodeID) || c.isSlowSource(nodeID) || isOverdue {
 			rank |= slowPenalty
 		}
@@ -64,8 +65,8 @@ func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.
 
 // isSlowSource also probes a slow node, with a fetch of nothing, so that it is used again once it answers.
 func (c *Client) isSlowSource(nodeID uint32) bool {
-	isSlow := c.health.IsSlow(nodeID)
-	if isSlow && c.health.TakeProbe(nodeID) {
+	isSlow, shouldProbe := c.health.CheckSlow(nodeID)
+	if shouldProbe {
 		c.sendFetchBatch(nodeID, nil)
 	}
 	return isSlow

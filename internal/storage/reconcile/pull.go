@@ -126,7 +126,8 @@ type fetchResult struct {
 // fetchBodies asks the least loaded of candidates for pending.
 func (r *Reconciler) fetchBodies(ctx context.Context, shared *pull, candidates []uint32, pending []reference) fetchResult {
 	cost := computeCost(pending)
-	sourceID, timeout := r.sources.startFetch(r.config.GetMap(), candidates, cost)
+	call := r.sources.StartPull(candidates, cost, r.config.GetMap().IsUp)
+	sourceID, timeout := call.SourceID, call.Timeout
 	startedAt := r.config.Runtime.Now()
 	request := &wire.FetchBodiesRequest{Hashes: concatenateHashes(pending), IsRepair: true}
 	response, attachment, err := r.config.Source.FetchBodies(ctx, sourceID, request, timeout)
@@ -135,8 +136,7 @@ func (r *Reconciler) fetchBodies(ctx context.Context, shared *pull, candidates [
 		result, err = r.verifyBodies(pending, response.Sizes, attachment)
 	}
 	now := r.config.Runtime.Now()
-	r.sources.finishFetch(sourceID, cost, now, err == nil)
-	r.sources.adaptTimeout(sourceID, now.Sub(startedAt), timeout, len(result.bodies) > 0)
+	r.sources.FinishPull(call, len(result.bodies) > 0, err, startedAt, now)
 	if err != nil {
 		r.Counters.FailedFetches.Add(1)
 		r.config.Logger.Debug("cannot fetch bodies", "source_node_id", sourceID, "error", err)

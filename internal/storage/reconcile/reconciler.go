@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/peerhealth"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -64,7 +65,7 @@ type Reconciler struct {
 
 	config  Config
 	groups  groupHealth
-	sources sourceHealth
+	sources peerhealth.Tracker
 	history historyState
 	// rotationCount is the number of drawRotation calls.
 	rotationCount       atomic.Uint64
