@@ -45,7 +45,7 @@ func StartGet(ctx *httpserver.Exchange, get Get) {
 // StartWait implements httpserver.Continuation.
 func (g *suspendedGet) StartWait(resume func(*eventloop.Task)) {
 	g.resume = resume
-	g.Operation.Reader.Get(g.Request, g.onResult)
+	g.Operation.Reader.Get(&g.Request, g.onResult)
 }
 
 func (g *suspendedGet) takeResult(task *eventloop.Task, result readpath.GetResult) {

@@ -16,10 +16,10 @@ var fetchRounds = inflight.RetryPolicy{MaxCount: 5, BackoffStep: 8}
 // Continuation gets the result of a get, in the task that owns the request from then on.
 type Continuation func(*eventloop.Task, GetResult)
 
-// Get reads a key linearizably. It does not wait, and keeps no reference to get.Key. A waiting get has no task, because
-// thousands of stacks would not fit the CPU's cache. So the caller gives up the request: continuation runs once, in
-// another task, possibly before Get returns.
-func (r *Reader) Get(get GetRequest, continuation Continuation) {
+// Get reads a key linearizably. It does not wait: a waiting get has no task, because thousands of stacks would not
+// fit the CPU's cache. So the caller gives up the request and get. continuation runs once, in another task, possibly
+// before Get returns.
+func (r *Reader) Get(get *GetRequest, continuation Continuation) {
 	if err := r.prepareLookup(get.Key); err != nil {
 		r.service.Loop.Go(func(task *eventloop.Task) {
 			r.request.Task = task
@@ -27,7 +27,6 @@ func (r *Reader) Get(get GetRequest, continuation Continuation) {
 		})
 		return
 	}
-	get.Key = nil
 	r.get, r.continuation = get, continuation
 	r.service.index.StartLookup(&r.lookup, r.request.Deadline, r.resumeGet)
 }
@@ -95,7 +94,7 @@ func (r *Reader) readValue(head *wire.Head, selected body.Range) (Value, error) 
 func (r *Reader) GetAndWait(get GetRequest) (result GetResult) {
 	var finished eventloop.Event
 	task := r.request.Task
-	r.Get(get, func(_ *eventloop.Task, received GetResult) {
+	r.Get(&get, func(_ *eventloop.Task, received GetResult) {
 		result = received
 		finished.Set()
 	})

@@ -75,7 +75,7 @@ type Reader struct {
 	request *inflight.Request
 
 	// These describe the get in progress.
-	get          GetRequest
+	get          *GetRequest
 	continuation Continuation
 	resumeGet    func(*eventloop.Task) // continueGet, bound once
 
@@ -100,7 +100,7 @@ func (r *Reader) Begin(service *Service, request *inflight.Request) {
 // Close releases everything that the reader has returned.
 func (r *Reader) Close() {
 	r.ReleaseBodies()
-	r.get, r.continuation, r.pageSize = GetRequest{}, nil, 0
+	r.get, r.continuation, r.pageSize = nil, nil, 0
 	r.cachedValue, r.lookup.Value = bodycache.KeyValue{}, nil
 	resetHead(&r.head)
 }
