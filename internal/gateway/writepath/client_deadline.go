@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/limits"
 )
@@ -47,8 +48,9 @@ type clientDeadline struct {
 	groupID     uint32
 	issuedAtMs  int64
 	routesEpoch uint64 // at least 1 if groupID is set
-	lifetimeMs  int64
-	isBinding   bool // it is the limit of the current attempt, because the gateway's own is later
+	// Both count from issuedAtMs. retentionMs covers the lifetime of every attempt that has this deadline.
+	lifetimeMs, retentionMs int64
+	isBinding               bool // it is the limit of the current attempt, because the gateway's own is later
 }
 
 // IssueDeadline returns a deadline for the tenant's next writes. It omits groups whose time is unknown, and does not block.
@@ -95,6 +97,19 @@ func getRepeatedCallRetention(valueSize int) time.Duration {
 	return firstCallDuration + idempotencyWindow + maxCallDuration + getRetention(valueSize)
 }
 
+// setLifetime extends the deadline of a repeated call to the time until which the first call's result is retained.
+// Gateways of 33871786 retain it for getRepeatedCallRetention from its commit, which may precede the time of issue.
+func (d *clientDeadline) setLifetime(text []byte, valueSize int, isRepeatable bool) {
+	d.lifetimeMs = getRetention(valueSize).Milliseconds()
+	if d.retentionMs = d.lifetimeMs; !isRepeatable {
+		return
+	}
+	d.retentionMs = (getRepeatedCallRetention(valueSize) - 2*maxIssueLead).Milliseconds()
+	if bytes.HasSuffix(text, []byte(attribute.RepeatedCallSuffix)) {
+		d.lifetimeMs = d.retentionMs
+	}
+}
+
 func appendGroupLabel(text []byte, groupID uint32) []byte {
 	return append(strconv.AppendUint(append(text, ';'), uint64(groupID), 10), '=')
 }
@@ -137,6 +152,6 @@ func (d *clientDeadline) limitAttempt(command *wire.Command) {
 		return
 	}
 	endMs := d.issuedAtMs + d.lifetimeMs
-	command.Identity.KeepUntilMs = endMs
+	command.Identity.KeepUntilMs = d.issuedAtMs + d.retentionMs
 	deadline.ElapsedMs, d.isBinding = min(deadline.ElapsedMs, endMs), endMs <= deadline.ElapsedMs
 }

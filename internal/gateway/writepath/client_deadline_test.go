@@ -11,6 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/fakecluster"
 )
@@ -48,12 +49,25 @@ func TestIndexGetsTheClientsDeadline(t *testing.T) {
 	require.NoError(t, deleteKey(formatDeadline(fakecluster.GroupID, 20*time.Second)))
 	require.NoError(t, deleteKey(string(c.service.IssueDeadline(1))))
 
+	deleteInSingleCall := func(deadline string) error {
+		options := Options{IdempotencyKey: []byte(attribute.SingleCallKeyPrefix + "id"), Deadline: []byte(deadline)}
+		return c.beginOperation(t).Delete([]byte("key"), options)
+	}
+	formatRepetition := func(age time.Duration) string {
+		return formatDeadline(fakecluster.GroupID, -age) + attribute.RepeatedCallSuffix
+	}
+	require.NoError(t, deleteKey(formatRepetition(90*time.Second)))
+	require.ErrorIs(t, deleteKey(formatRepetition(220*time.Second)), ErrDeadlineExpired)
+	require.ErrorIs(t, deleteInSingleCall(formatRepetition(90*time.Second)), ErrDeadlineExpired, "its result is kept for only 89 s")
+	require.NoError(t, deleteInSingleCall(formatRepetition(0)))
+
 	c.Mutex.Lock()
 	losesReply = true
 	applied := keepUntilMs
 	c.Mutex.Unlock()
-	require.Len(t, applied, 2)
-	require.Equal(t, nowMs+20_000+89_000, applied[0])
+	require.Len(t, applied, 4)
+	require.Equal(t, nowMs+20_000+219_000, applied[0])
+	require.Equal(t, []int64{nowMs - 90_000 + 219_000, nowMs + 89_000}, applied[2:])
 	require.Equal(t, apierror.KindOutcomeUnknown, apierror.Classify(deleteKey(formatDeadline(fakecluster.GroupID, -90*time.Second))).Kind)
 }
 

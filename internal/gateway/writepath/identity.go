@@ -36,7 +36,9 @@ func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Option
 	if isPossiblyRevived(options.Deadline, w.service.Maps.Get().RoutesEpoch, getRetention(valueSize)) {
 		pending.clientDeadline = clientDeadline{refusal: ErrDeadlineExpired}
 	}
-	pending.clientDeadline.lifetimeMs = getRetention(valueSize).Milliseconds() // The size of a copy is set later, and may differ between its attempts.
+	isRepeatable := len(options.IdempotencyKey) > 0 && !bytes.HasPrefix(options.IdempotencyKey, []byte(attribute.SingleCallKeyPrefix))
+	// The size of a copy is set later, and may differ between its attempts.
+	pending.clientDeadline.setLifetime(options.Deadline, valueSize, isRepeatable)
 	switch size := len(options.IdempotencyKey); {
 	case size > limits.MaxIdempotencyKeySize:
 		return apierror.Invalidf("idempotency_key_too_long", "Idempotency-Key is %d bytes; the limit is %d", size, limits.MaxIdempotencyKeySize)
@@ -50,7 +52,7 @@ func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Option
 	identity.Fingerprint = describeRequest(mutation).ComputeFingerprint()
 	identity.RetentionMs = uint32(getRetention(valueSize).Milliseconds())
 	// An SDK's last retry can follow two timeouts of 60 s.
-	if options.Attempt != AttemptUnmarked || pending.clientDeadline.refusal != nil && !bytes.HasPrefix(options.IdempotencyKey, []byte(attribute.SingleCallKeyPrefix)) {
+	if options.Attempt != AttemptUnmarked || pending.clientDeadline.refusal != nil && isRepeatable {
 		identity.RetentionMs = uint32(getRepeatedCallRetention(valueSize).Milliseconds())
 	}
 	return w.checkUploadDuration(valueSize)
