@@ -46,7 +46,7 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 	request.Seed = make([]byte, adminSeedSize)
 	rand.Read(request.Seed)
 	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.Deadline, false
-	call.WorkTimeout = workTimeouts[request.Target]
+	call.WorkTimeout, call.CheckChange = workTimeouts[request.Target], o.CheckPause
 	for {
 		attemptDeadline := o.Deadline
 		if request.IsRestart = !time.Now().Before(o.Deadline); request.IsRestart {
@@ -67,7 +67,9 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 			}
 		}
 		time.Sleep(routing.RetryDelay)
-		if !time.Now().Before(deadline) {
+		if pauseErr := o.CheckPause(); pauseErr != nil && !mayHaveApplied {
+			return nil, pauseErr
+		} else if pauseErr != nil || !time.Now().Before(deadline) {
 			return nil, apierror.NewWriteFailure(mayHaveApplied, fmt.Errorf("the root group did not answer: %w", err))
 		}
 	}

@@ -74,6 +74,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	base.Go(func(ctx context.Context) { broadcast.FollowHandovers(ctx, base.Router) })
 	base.Go(cache.RebalanceContinually)
 	base.Go(g.refreshClocksContinually)
+	base.Go(base.Router.SampleUptimesContinually)
 	base.Go(g.index.ReportCommitsContinually)
 	base.Go(func(ctx context.Context) {
 		base.Router.KeepRegistered(ctx, base.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {

@@ -118,3 +118,45 @@ func TestCoreAuthorizesEveryOperation(t *testing.T) {
 		operation.Close()
 	}
 }
+
+// The gateway learns of the pause only from the reply to the operation's own call.
+func TestRequestFromBeforeAPauseOfTheMachineIsRefused(t *testing.T) {
+	key := []byte("key")
+	dropResult := func(_ any, err error) error { return err }
+	for name, run := range map[string]func(*Operation) error{
+		"get":    func(o *Operation) error { return dropResult(o.Reader.GetHead(key)) },
+		"list":   func(o *Operation) error { return dropResult(o.Reader.List(readpath.ListQuery{Limit: 1}, nil)) },
+		"delete": func(o *Operation) error { return o.writer.Delete(key, writepath.Options{}) },
+		"admin": func(o *Operation) error {
+			return dropResult(o.CallAdmin(&wire.AdminRequest{Method: http.MethodDelete}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			changeCount := 0
+			c := startFakeCluster(t, func(c *fakeCluster) {
+				c.OnLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return fakecluster.NewHead(1, "value"), nil }
+				c.OnList = func(request *wire.ListKeysRequest) *wire.ListKeysResponse {
+					return &wire.ListKeysResponse{NextStart: request.End}
+				}
+				c.OnWrite = func(write *wire.Write) (wire.WriteStatus, error) {
+					if write.DeadlineMs < time.Now().Add(c.GatewayPause).UnixMilli() {
+						return wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, nil
+					}
+					changeCount++
+					return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
+				}
+				c.OnAdmin = func(*wire.AdminRequest) (*wire.AdminResponse, error) {
+					changeCount++
+					return &wire.AdminResponse{Status: http.StatusOK}, nil
+				}
+			})
+			require.NoError(t, run(c.beginOperation(t)))
+			paused := c.beginOperation(t)
+			c.RunLocked(func() { c.GatewayPause, changeCount = time.Hour, 0 })
+			require.Equal(t, apierror.KindUnavailable, apierror.Classify(run(paused)).Kind)
+			c.RunLocked(func() { require.Zero(t, changeCount) })
+			require.NoError(t, run(c.beginOperation(t)))
+		})
+	}
+}

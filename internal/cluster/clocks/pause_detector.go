@@ -27,7 +27,7 @@ type PauseDetector struct {
 	baselines map[Source]baseline
 }
 
-// baseline states that a Source showed at least elapsed at the instant sentAt, when missed had been detected.
+// baseline states that a Source showed at most elapsed at the instant sentAt, when missed had been detected.
 type baseline struct {
 	processID uint64
 	elapsed   time.Duration
@@ -36,7 +36,8 @@ type baseline struct {
 }
 
 // RecordReply takes the elapsed time in the reply to a request from sentAt. processID is 0 for a group.
-func (d *PauseDetector) RecordReply(source Source, processID uint64, elapsed time.Duration, sentAt time.Time, local Local) {
+// It reports false if the source has no earlier reply to compare it with.
+func (d *PauseDetector) RecordReply(source Source, processID uint64, elapsed time.Duration, sentAt time.Time, local Local) (isCompared bool) {
 	d.recordSuspension(local)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -44,7 +45,8 @@ func (d *PauseDetector) RecordReply(source Source, processID uint64, elapsed tim
 		d.baselines = map[Source]baseline{}
 	}
 	previous, ok := d.baselines[source]
-	if ok && previous.processID == processID {
+	isCompared = ok && previous.processID == processID
+	if isCompared {
 		age := local.Now.Sub(previous.sentAt) + d.missed - previous.missed
 		excess := elapsed - previous.elapsed - age
 		if excess > maxUndetectedPause+age/driftPeriodMs {
@@ -52,9 +54,10 @@ func (d *PauseDetector) RecordReply(source Source, processID uint64, elapsed tim
 		}
 	}
 	// A reply that was on its way during a pause would be taken for evidence of another one.
-	if !d.wasDetectedSince(sentAt) {
+	if !d.WasDetectedSince(sentAt) {
 		d.baselines[source] = baseline{processID, elapsed, sentAt, d.missed}
 	}
+	return isCompared
 }
 
 func (d *PauseDetector) recordSuspension(local Local) {
@@ -71,12 +74,13 @@ func (d *PauseDetector) recordSuspension(local Local) {
 
 func (d *PauseDetector) recordPause(duration time.Duration, now time.Time) {
 	d.missed += duration
-	if !d.wasDetectedSince(now) {
+	if !d.WasDetectedSince(now) {
 		d.detectedAt.Store(&now)
 	}
 }
 
-func (d *PauseDetector) wasDetectedSince(instant time.Time) bool {
+// WasDetectedSince is HasPausedSince for a caller that has just called that.
+func (d *PauseDetector) WasDetectedSince(instant time.Time) bool {
 	detectedAt := d.detectedAt.Load()
 	return detectedAt != nil && !detectedAt.Before(instant)
 }
@@ -85,5 +89,5 @@ func (d *PauseDetector) wasDetectedSince(instant time.Time) bool {
 // that asks after the last reply that the answer needs.
 func (d *PauseDetector) HasPausedSince(instant time.Time, local Local) bool {
 	d.recordSuspension(local)
-	return d.wasDetectedSince(instant)
+	return d.WasDetectedSince(instant)
 }

@@ -25,6 +25,8 @@ const (
 type AdminCall struct {
 	// WorkTimeout is how long after its deadline an attempt waits for a change that has started.
 	WorkTimeout time.Duration
+	// CheckChange, unless nil, can refuse a change after the round trip that would show a pause of this machine.
+	CheckChange func() error
 
 	router *Router
 	target rpc.Target
@@ -48,6 +50,7 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 		return c.sendRequest(ctx, request)
 	}
 	// The receiver enforces the deadline of a change, because this process or the network may delay the send.
+	sentAt := time.Now()
 	response, err := c.sendRequest(ctx, &wire.AdminRequest{IsTimeRequest: true})
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeUnavailable, "the change was not sent: %v", err)
@@ -55,6 +58,14 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 	request = request.CloneVT()
 	request.Deadline = &wire.ProcessTime{
 		ProcessId: response.Time.GetProcessId(), UptimeMs: response.Time.GetUptimeMs() + time.Until(deadline).Milliseconds(),
+	}
+	if c.CheckChange != nil {
+		if !c.router.recordUptime(target.NodeID, response.Time, sentAt) { // The node may have started during a pause.
+			c.router.sampleUptimes(ctx)
+		}
+		if err := c.CheckChange(); err != nil {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "the change was not sent: %v", err)
+		}
 	}
 	return c.sendRequest(ctx, request)
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/problem"
 	"github.com/corvane/certkv/internal/cluster/rpc"
@@ -34,6 +35,8 @@ type Router struct {
 	DrawIndex func(count int) int
 	// StorageNodeID is set on a storage node, whose map is current only in the placement groups that concern it.
 	StorageNodeID uint32
+	// Pauses is used on a gateway, which passes it the times in the replies of control nodes.
+	Pauses clocks.PauseDetector
 
 	heartbeats           heartbeatSession
 	lacksRootContact     atomic.Bool

@@ -2,12 +2,12 @@ package consensus
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
@@ -22,7 +22,7 @@ const (
 
 // clockSamples holds the newest wall-clock sample of each peer node.
 //
-// Every frame has a sample, but a frame may have waited in a socket for any time. So a sample counts
+// Every frame has a sample, but a frame may have waited in a socket for any time. So a sample is accepted
 // only if its frame answers a recent probe: an additional Raft heartbeat whose context, which the
 // follower echoes, is the leader's monotonic time. See journal/clock-samples.md.
 type clockSamples struct {
@@ -31,19 +31,17 @@ type clockSamples struct {
 	probeBase uint64
 
 	mutex   sync.Mutex
-	samples map[uint32]clockSample
+	samples *clocks.VoterSamples
 }
 
-// clockSample was taken at most roundTrip before receivedAt. Its extrapolation therefore never
-// runs ahead of the peer's clock, and lags by no more than that.
-type clockSample struct {
-	unixMillis int64
-	receivedAt time.Time
-	roundTrip  time.Duration
+func newClockSamples(options *Options) *clockSamples {
+	local := options.readLocalClocks()
+	samples := clocks.NewVoterSamples(options.NodeID, sampleLifetimeTicks*options.TickInterval, local)
+	return &clockSamples{startedAt: local.Now, probeBase: probeFlag | drawRandomID()>>2, samples: samples}
 }
 
-func newClockSamples(now time.Time) *clockSamples {
-	return &clockSamples{startedAt: now, probeBase: probeFlag | drawRandomID()>>2, samples: map[uint32]clockSample{}}
+func (o *Options) readLocalClocks() clocks.Local {
+	return clocks.Local{Now: o.Runtime.Now(), UnixMs: o.WallClock().UnixMilli()}
 }
 
 // addClockProbe sends a probe with a leader's message e if the receiver's sample is due. The caller holds h.mutex.
@@ -51,14 +49,14 @@ func (h *Host) addClockProbe(e *protocol.Envelope) {
 	if messageType := e.Raft.GetType(); messageType != pb.MsgHeartbeat && messageType != pb.MsgApp {
 		return
 	}
-	c, now := h.clocks, h.options.Runtime.Now()
+	c, local := h.clocks, h.options.readLocalClocks()
 	c.mutex.Lock()
-	sample, ok := c.samples[GetReplicaNodeID(e.To)]
+	isRecent := c.samples.IsNewerThan(GetReplicaNodeID(e.To), sampleRefreshTicks*h.options.TickInterval, local)
 	c.mutex.Unlock()
-	if ok && now.Sub(sample.receivedAt) < sampleRefreshTicks*h.options.TickInterval {
+	if isRecent {
 		return
 	}
-	context := binary.LittleEndian.AppendUint64(nil, c.probeBase+uint64(now.Sub(c.startedAt)))
+	context := binary.LittleEndian.AppendUint64(nil, c.probeBase+uint64(local.Now.Sub(c.startedAt)))
 	probe := &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: e.Raft.Term, Context: context}
 	h.outbox.add(&protocol.Envelope{GroupID: e.GroupID, From: e.From, To: e.To, Raft: probe})
 }
@@ -76,55 +74,33 @@ func (c *clockSamples) consumeProbeAnswer(e *protocol.Envelope, unixMillis int64
 	if roundTrip := now.Sub(c.startedAt) - time.Duration(context-c.probeBase); roundTrip >= 0 && roundTrip <= maxProbeRoundTrip {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.samples[GetReplicaNodeID(e.From)] = clockSample{unixMillis, now, roundTrip}
+		c.samples.RecordSample(GetReplicaNodeID(e.From), unixMillis, now, roundTrip)
 	}
 	return true
 }
 
-// readNodeClock reports false without a fresh sample. The caller holds h.clocks.mutex.
-func (h *Host) readNodeClock(nodeID uint32, now time.Time) (unixMillis int64, ok bool) {
-	if nodeID == h.options.NodeID {
-		return h.options.WallClock().UnixMilli(), true
-	}
-	sample, ok := h.clocks.samples[nodeID]
-	age := now.Sub(sample.receivedAt)
-	return sample.unixMillis + age.Milliseconds(), ok && age <= sampleLifetimeTicks*h.options.TickInterval
-}
-
 // ReadVoterClocks returns the wall clocks of the voters with fresh samples, in Unix milliseconds by node id.
 func (r *Replica) ReadVoterClocks() map[uint32]int64 {
-	h, voters, clocks := r.host, r.Status().Membership.ListVoters(), map[uint32]int64{}
+	h, voters, timesMs := r.host, r.Status().Membership.ListVoters(), map[uint32]int64{}
 	h.clocks.mutex.Lock()
 	defer h.clocks.mutex.Unlock()
+	local := h.options.readLocalClocks()
 	for _, id := range voters {
-		if unixMillis, ok := h.readNodeClock(GetReplicaNodeID(id), h.options.Runtime.Now()); ok {
-			clocks[GetReplicaNodeID(id)] = unixMillis
+		if unixMillis, ok := h.clocks.samples.ReadClock(GetReplicaNodeID(id), local); ok {
+			timesMs[GetReplicaNodeID(id)] = unixMillis
 		}
 	}
-	return clocks
+	return timesMs
 }
 
-// getMedianTime returns the two medians of the fresh samples of voters, if they are a majority.
-// With includesLag, each sample counts as the latest time that its clock can show.
 func (h *Host) getMedianTime(voters []uint64, includesLag bool) (lowerMillis, upperMillis int64, ok bool) {
-	var storage [7]int64
-	times := storage[:0]
-	h.clocks.mutex.Lock()
-	now := h.options.Runtime.Now()
+	nodeIDs := make([]uint32, 0, 7)
 	for _, id := range voters {
-		if unixMillis, ok := h.readNodeClock(GetReplicaNodeID(id), now); ok {
-			if includesLag {
-				unixMillis += h.clocks.samples[GetReplicaNodeID(id)].roundTrip.Milliseconds()
-			}
-			times = append(times, unixMillis)
-		}
+		nodeIDs = append(nodeIDs, GetReplicaNodeID(id))
 	}
-	h.clocks.mutex.Unlock()
-	if len(times) <= len(voters)/2 {
-		return 0, 0, false
-	}
-	slices.Sort(times)
-	return times[(len(times)-1)/2], times[len(times)/2], true
+	h.clocks.mutex.Lock()
+	defer h.clocks.mutex.Unlock()
+	return h.clocks.samples.ComputeMedians(nodeIDs, h.options.readLocalClocks(), includesLag)
 }
 
 // MedianTime returns the lower and upper median of the voters' wall clocks, in Unix milliseconds. They differ

@@ -75,7 +75,7 @@ func openHost(options Options) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{options: options, metrics: newMetrics(), closing: make(chan struct{}), failed: make(chan struct{})}
-	h.clocks = newClockSamples(options.Runtime.Now())
+	h.clocks = newClockSamples(&h.options)
 	h.running.Store(new([]*Replica))
 	if h.directory, err = lockDirectory(options); err != nil {
 		return nil, err

@@ -49,10 +49,12 @@ type Cluster struct {
 	Stores      []*wire.StoreItem
 	FetchCount  int
 	ClockOffset time.Duration
-	OnLookup    func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
-	OnWrite     func(write *wire.Write) (wire.WriteStatus, error)
-	OnUsage     func() (valueBytes uint64, err error)
-	OnList      func(request *wire.ListKeysRequest) *wire.ListKeysResponse
+	// GatewayPause is the time for which the gateway's clocks have stood still.
+	GatewayPause time.Duration
+	OnLookup     func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
+	OnWrite      func(write *wire.Write) (wire.WriteStatus, error)
+	OnUsage      func() (valueBytes uint64, err error)
+	OnList       func(request *wire.ListKeysRequest) *wire.ListKeysResponse
 	// ClockReportCounts has the number of wall-clock samples, by node id.
 	ClockReportCounts [4]int
 	// LatestTimeMs is that of every commit response.
@@ -134,7 +136,7 @@ func (c *Cluster) registerIndex(server *rpc.Server, nodeID uint32) {
 		defer c.Mutex.Unlock()
 		head, err := c.OnLookup(nodeID, request)
 		encoded, _ := head.MarshalVT()
-		response := &wire.LookupResponse{Heads: slices.Repeat([][]byte{encoded}, len(request.Keys))}
+		response := &wire.LookupResponse{Heads: slices.Repeat([][]byte{encoded}, len(request.Keys)), ElapsedMs: c.getElapsedMs()}
 		response.Values = slices.Repeat([][]byte{c.LeaderValue}, len(request.Keys))
 		c.recordOffers(request.OfferedValues)
 		if request.CallerConfirmsTerm {
@@ -178,7 +180,7 @@ func (c *Cluster) serveCommit(nodeID uint32, request *wire.CommitRequest, reply 
 		reply(nil, rpc.NewNotLeaderError(GroupID, ControlIDs[0]))
 		return
 	}
-	response := &wire.CommitResponse{TimeMs: time.Now().Add(c.ClockOffset).UnixMilli(), ElapsedMs: time.Now().UnixMilli(), MapEpoch: c.Base.Maps.Get().Epoch}
+	response := &wire.CommitResponse{TimeMs: time.Now().Add(c.ClockOffset).UnixMilli(), ElapsedMs: c.getElapsedMs(), MapEpoch: c.Base.Maps.Get().Epoch}
 	response.LatestTimeMs = c.LatestTimeMs
 	c.recordOffers(request.OfferedValues)
 	for _, write := range request.Writes {
@@ -192,6 +194,8 @@ func (c *Cluster) serveCommit(nodeID uint32, request *wire.CommitRequest, reply 
 	}
 	reply(response, nil)
 }
+
+func (c *Cluster) getElapsedMs() int64 { return time.Now().Add(c.GatewayPause).UnixMilli() }
 
 func (c *Cluster) recordOffers(offers [][]byte) {
 	for _, offer := range offers {
@@ -209,7 +213,7 @@ func (c *Cluster) registerAdmin(server *rpc.Server) {
 		c.Mutex.Lock()
 		defer c.Mutex.Unlock()
 		if request.IsTimeRequest {
-			return &wire.AdminResponse{}, nil
+			return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: 1, UptimeMs: c.getElapsedMs()}}, nil
 		}
 		return c.OnAdmin(request)
 	})

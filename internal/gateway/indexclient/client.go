@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/peerhealth"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -18,7 +19,8 @@ type Client struct {
 	offers           valueOffers
 	health           peerhealth.Tracker
 	leaders          *leaderTracker
-	clocks           groupClocks
+	groupTimes       clocks.GroupTimes
+	reporter         clocks.Reporter
 	positions        commitPositions
 	lookups          *eventloop.Batcher[*Lookup]
 	congested        congestedGroups
@@ -31,7 +33,6 @@ type Client struct {
 func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, leaders: startLeaderTracker(base)}
 	c.offers.byGroup = map[uint32]groupOffers{}
-	c.clocks.byGroup = map[uint32]groupClock{}
 	c.positions.byGroup = map[uint32]*wire.CommitPosition{}
 	c.lookups = eventloop.NewBatcher(base.Loop, c.startReadRound)
 	c.congestedLookups = eventloop.NewScheduledBatcher(base.Loop, getCongestedRoundTime, c.startReadRound)

@@ -3,78 +3,40 @@ package indexclient
 import (
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/bootclock"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 const (
-	// Elapsed time stands still without a leader, so an extrapolation may be ahead by the sample's whole age.
-	maxSampleAge = 10 * time.Second
-	// RefreshClocks replaces a sample before a write has to.
-	sampleRefreshAge     = maxSampleAge / 2
 	sampleRefreshTimeout = 2 * time.Second
 	// wallClockReportTimeout limits how long a sample can age while its connection is being opened.
 	wallClockReportTimeout = time.Second
 	// ClockRefreshInterval separates the calls of RefreshClocks and ReportWallClock.
 	ClockRefreshInterval = 250 * time.Millisecond
-	// maxUnreportedStepMs is the step of this process's wall clock above which the replicas get a sample at once.
-	maxUnreportedStepMs = 500
 )
 
-// groupClock is a group's elapsed time, as last reported.
-type groupClock struct {
-	elapsedMs  int64
-	receivedAt time.Time
-}
-
-type groupClocks struct {
-	mutex   sync.Mutex
-	byGroup map[uint32]groupClock
-	// The monotonic and wall clocks when every replica was last sent the latter.
-	reportedAt        time.Time
-	reportedUnixMs    int64
-	steadySinceUnixMs atomic.Int64
-	isReportRequested atomic.Bool
-}
-
-// startReport reports whether every replica needs a sample of the wall clock, which shows unixMs at the instant now.
-func (c *groupClocks) startReport(now time.Time, unixMs int64) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	age, isRequested := now.Sub(c.reportedAt), c.isReportRequested.Swap(false)
-	if stepMs := unixMs - c.reportedUnixMs - age.Milliseconds(); max(stepMs, -stepMs) > maxUnreportedStepMs {
-		c.steadySinceUnixMs.Store(unixMs)
-	} else if !isRequested && age < sampleRefreshAge {
-		return false
-	}
-	c.reportedAt, c.reportedUnixMs = now, unixMs
-	return true
-}
-
-type timedResponse interface {
-	GetElapsedMs() int64
-}
-
-// record replaces the group's sample if that is older than minAge.
-func (c *groupClocks) record(groupID uint32, response timedResponse, minAge time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if now := time.Now(); response.GetElapsedMs() > 0 && now.Sub(c.byGroup[groupID].receivedAt) >= minAge {
-		c.byGroup[groupID] = groupClock{response.GetElapsedMs(), now}
+// detectPause takes the elapsed time, or 0, in the reply to a request from sentAt.
+func (c *Client) detectPause(groupID uint32, elapsedMs int64, sentAt time.Time) {
+	if elapsedMs > 0 {
+		c.Router.Pauses.RecordReply(clocks.Source{GroupID: groupID}, 0, time.Duration(elapsedMs)*time.Millisecond, sentAt, bootclock.Read())
 	}
 }
 
-func (c *groupClocks) getSample(groupID uint32) groupClock {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.byGroup[groupID]
+// recordGroupTime replaces the group's sample if that is older than minAge. It calls detectPause first, so that no
+// request from before a pause gets its deadline from a later sample.
+func (c *Client) recordGroupTime(groupID uint32, elapsedMs int64, sentAt time.Time, minAge time.Duration) {
+	now := time.Now()
+	c.detectPause(groupID, elapsedMs, sentAt)
+	if elapsedMs > 0 {
+		c.groupTimes.RecordSample(groupID, elapsedMs, now, minAge)
+	}
 }
 
 // FetchGroupTime returns nil once ConvertTime knows the group's clock. Concurrent calls share a request.
@@ -98,11 +60,12 @@ func (c *Client) FetchTimeRange(task *eventloop.Task, groupID uint32, deadline t
 func (c *Client) RefreshClocks() {
 	now := time.Now()
 	for groupID := range c.Maps.Get().Groups {
-		if groupID != clustermap.RootGroupID && now.Sub(c.clocks.getSample(groupID).receivedAt) >= sampleRefreshAge {
+		if groupID != clustermap.RootGroupID && c.groupTimes.IsSampleDue(groupID, now) {
 			request := &wire.CommitRequest{GroupId: groupID}
 			startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, request, now.Add(sampleRefreshTimeout),
 				func(response *wire.CommitResponse, err error) {
-					if c.clocks.record(groupID, response, 0); err != nil {
+					c.recordGroupTime(groupID, response.GetElapsedMs(), now, 0)
+					if err != nil {
 						c.RequestWallClockReport()
 					}
 				})
@@ -111,13 +74,17 @@ func (c *Client) RefreshClocks() {
 }
 
 // RequestWallClockReport makes the next ReportWallClock send a sample, for which a restarted leader may be waiting.
-func (c *Client) RequestWallClockReport() { c.clocks.isReportRequested.Store(true) }
+func (c *Client) RequestWallClockReport() { c.reporter.RequestReport() }
 
 // ReportWallClock regularly sends this process's wall clock to each node with a replica of an index group. Followers
 // get it too, so that a new leader need not wait for it. It does not block.
 func (c *Client) ReportWallClock() {
-	now, current := time.Now(), c.Maps.Get()
-	if !current.HasFeatureLevel(release.FeatureLevel2) || !c.clocks.startReport(now, now.UnixMilli()) {
+	local, current := bootclock.Read(), c.Maps.Get()
+	if !current.HasFeatureLevel(release.FeatureLevel2) {
+		return
+	}
+	steadySinceUnixMs, isDue := c.reporter.StartReport(local)
+	if !isDue {
 		return
 	}
 	groupIDsByNodeID := map[uint32]uint32{}
@@ -130,7 +97,7 @@ func (c *Client) ReportWallClock() {
 		}
 		groupIDsByNodeID[c.Router.GetLeader(groupID).NodeID] = groupID // The map may lack the leader's replica.
 	}
-	wallClock := &wire.GatewayClock{NodeId: c.Identity.NodeID, UnixMs: now.UnixMilli(), SteadySinceUnixMs: c.clocks.steadySinceUnixMs.Load()}
+	wallClock := &wire.GatewayClock{NodeId: c.Identity.NodeID, UnixMs: local.UnixMs, SteadySinceUnixMs: steadySinceUnixMs}
 	for _, nodeID := range slices.Sorted(maps.Keys(groupIDsByNodeID)) {
 		request := &wire.CommitRequest{GroupId: groupIDsByNodeID[nodeID], GatewayClock: wallClock}
 		wire.Commit.Start(c.Router.Client, current.GetTarget(nodeID), request, nil, wallClockReportTimeout, func(*wire.CommitResponse, error) {})
@@ -140,6 +107,5 @@ func (c *Client) ReportWallClock() {
 // ConvertTime returns instant as the group's elapsed time, using only this process's monotonic clock.
 // It reports false without a recent sample.
 func (c *Client) ConvertTime(groupID uint32, instant time.Time) (elapsedMs int64, ok bool) {
-	clock := c.clocks.getSample(groupID)
-	return clock.elapsedMs + instant.Sub(clock.receivedAt).Milliseconds(), time.Since(clock.receivedAt) <= maxSampleAge
+	return c.groupTimes.ConvertTime(groupID, instant, time.Now())
 }

@@ -59,10 +59,12 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 		}
 	}
 	request.Witnessed = c.positions.getPosition(groupID)
+	sentAt := time.Now()
 	done := func(response *wire.CommitResponse, err error) {
 		if err == nil && len(response.Results) != len(request.Submissions) {
 			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d commands", groupID, len(response.Results), len(request.Submissions))
 		}
+		c.recordGroupTime(groupID, response.GetElapsedMs(), sentAt, 0)
 		c.finishCommits(groupID, items, response, err)
 	}
 	if len(request.Submissions) == 0 {
@@ -74,7 +76,6 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 }
 
 func (c *Client) finishCommits(groupID uint32, items []*Commit, response *wire.CommitResponse, err error) {
-	c.clocks.record(groupID, response, 0)
 	c.positions.recordPosition(groupID, response.GetPosition())
 	results := response.GetResults()
 	for _, item := range items {

@@ -15,13 +15,14 @@ func (c *Client) FindHash(task *eventloop.Task, tenantID uint64, hash body.Hash,
 		response *wire.ListKeysResponse
 		err      error
 	}
-	groupIDs := c.Maps.Get().ListTenantGroups(tenantID)
+	groupIDs, sentAt := c.Maps.Get().ListTenantGroups(tenantID), time.Now()
 	results := make(chan result, len(groupIDs))
 	start, end := wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID, []byte{0xff})
 	for _, groupID := range groupIDs {
 		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: 1, Hash: hash[:], TimeoutMs: getTimeoutMs(deadline)}
 		request.Witnessed = c.positions.getPosition(groupID)
 		startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.ListKeys, request, deadline, func(response *wire.ListKeysResponse, err error) {
+			c.detectPause(groupID, response.GetElapsedMs(), sentAt)
 			results <- result{response, err}
 			task.Wake()
 		})

@@ -138,7 +138,7 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	}
 	b.client.congested.recordLatency(b.groupID, time.Since(b.startedAt))
 	// A recent sample is kept, because this one has aged while its term was confirmed.
-	b.client.clocks.record(b.groupID, response, time.Second)
+	b.client.recordGroupTime(b.groupID, response.GetElapsedMs(), b.startedAt, time.Second)
 	keyIndex, continuations := 0, make([]func(*eventloop.Task), 0, len(b.lookups))
 	for _, item := range b.lookups {
 		if item.err, item.term = err, response.GetTerm(); err == nil && item.IndexKey != nil {

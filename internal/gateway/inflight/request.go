@@ -9,12 +9,16 @@ import (
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/platform/bootclock"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 // A task leaves the event loop to hash, copy or encode more bytes.
 const maxOnLoopBytes = 128 << 10
+
+var errPaused = apierror.Errorf(apierror.KindUnavailable, "request_expired",
+	"the request did not take effect: the gateway's machine was suspended or paused after it arrived")
 
 // Input is the connection from which a request is read.
 type Input interface {
@@ -76,12 +80,29 @@ func (r *Request) updateDeadline() {
 // It also calls ConfirmGrant, which may wait.
 func (r *Request) CheckDeadline() error {
 	r.updateDeadline()
-	if excess := time.Since(r.Deadline); excess >= 0 {
+	local := bootclock.Read()
+	if excess := local.Now.Sub(r.Deadline); excess >= 0 {
 		return apierror.Errorf(apierror.KindUnavailable, "request_expired",
 			"the request did not take effect: it waited up to %s in the gateway; the limit is %s",
 			(limits.AnswerTimeout + excess).Round(time.Millisecond), limits.AnswerTimeout)
 	}
+	if err := r.checkPauseAt(local); err != nil {
+		return err
+	}
 	return r.ConfirmGrant()
+}
+
+// CheckPause refuses a request that arrived before a pause of this machine, because its age and that of its token's
+// confirmation are unknown. The reply of a control node may be the first evidence of the pause, so a read calls this
+// after that reply.
+func (r *Request) CheckPause() error { return r.checkPauseAt(bootclock.Read()) }
+
+func (r *Request) checkPauseAt(local bootclock.Reading) error {
+	pauses := &r.admitter.Router.Pauses
+	if pauses.HasPausedSince(r.StartedAt, local) || pauses.WasDetectedSince(r.Deadline.Add(-limits.AnswerTimeout)) {
+		return errPaused
+	}
+	return nil
 }
 
 // PrepareToProcess precedes a pass over byteCount bytes, which must not hold up other requests.

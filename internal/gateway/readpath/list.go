@@ -163,6 +163,9 @@ func (r *Reader) listSpan(start, end []byte, limit, pageBytes int) (response *wi
 		response, err = s.index.ListKeys(request.Task, call, request.Deadline)
 		lease.Release()
 		request.EndStage(inflight.StageIndex)
+		if err := request.CheckPause(); err != nil {
+			return nil, err
+		}
 		if err == nil && bytes.Compare(response.NextStart, start) > 0 {
 			return response, nil
 		}

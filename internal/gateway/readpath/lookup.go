@@ -48,6 +48,9 @@ func (r *Reader) takeHead(destination *wire.Head) (head *wire.Head, err error) {
 		request.EndStage(inflight.StageIndex)
 		var encoded []byte
 		encoded, err = r.lookup.TakeResult()
+		if err := request.CheckPause(); err != nil {
+			return nil, err
+		}
 		if err != nil {
 			continue
 		}
@@ -72,6 +75,9 @@ func (r *Reader) FindHash(hash body.Hash) (head *wire.Head, err error) {
 		var encoded []byte
 		encoded, err = r.service.index.FindHash(request.Task, request.Tenant.ID, hash, request.Deadline)
 		request.EndStage(inflight.StageIndex)
+		if err := request.CheckPause(); err != nil {
+			return nil, err
+		}
 		if encoded != nil {
 			return decodeHead(&r.head, encoded)
 		} else if err == nil {

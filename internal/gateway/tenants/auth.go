@@ -38,7 +38,7 @@ func (d *Directory) Authenticate(task *eventloop.Task, token []byte, now, deadli
 // token, because diagnosing and repairing a cluster without a majority needs these routes.
 func (d *Directory) AuthenticateOperator(task *eventloop.Task, token []byte, now, deadline time.Time) (clustermap.Grant, error) {
 	grant, isKnown := d.tenants.FindGrant(clustermap.HashToken(token))
-	if isKnown && d.nodeContactAt.isWithin(maxControlSilence, now) {
+	if isKnown && d.isRecent(&d.nodeContactAt, maxControlSilence, now) {
 		return grant, nil
 	}
 	return d.Authenticate(task, token, now, deadline)

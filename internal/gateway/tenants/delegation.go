@@ -12,5 +12,5 @@ import (
 func (d *Directory) CanDelegateAuthentication(token []byte, now time.Time) bool {
 	_, isKnown := d.tenants.FindGrant(clustermap.HashToken(token))
 	version, _ := d.tenants.Watch()
-	return len(token) > 0 && (isKnown || version == 0) && !d.nodeContactAt.isWithin(maxControlSilence, now)
+	return len(token) > 0 && (isKnown || version == 0) && !d.isRecent(&d.nodeContactAt, maxControlSilence, now)
 }

@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 func TestAuthenticationIsDelegatedOnlyWithoutContactAndNeverForARevokedToken(t *testing.T) {
-	d, now, token := &Directory{tenants: clustermap.NewTenants()}, time.Now(), []byte("token")
+	d, now, token := &Directory{router: &routing.Router{}, tenants: clustermap.NewTenants()}, time.Now(), []byte("token")
 	require.False(t, d.CanDelegateAuthentication(nil, now))
 	require.True(t, d.CanDelegateAuthentication(token, now))
 

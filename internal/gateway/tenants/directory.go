@@ -66,6 +66,11 @@ func (l *latestTime) isWithin(maxAge time.Duration, now time.Time) bool {
 	return instant != nil && now.Sub(*instant) <= maxAge
 }
 
+// isRecent is isWithin for an instant that a pause of the machine would make older than the monotonic clock shows.
+func (d *Directory) isRecent(latest *latestTime, maxAge time.Duration, now time.Time) bool {
+	return latest.isWithin(maxAge, now) && !d.router.Pauses.WasDetectedSince(*latest.value.Load())
+}
+
 // Start returns a directory that follows the root group until base is closed.
 func Start(base *node.Base) *Directory {
 	d := &Directory{router: base.Router, tenants: clustermap.NewTenants()}
@@ -149,14 +154,14 @@ func (d *Directory) recordSurvey(start time.Time, answeredCount, groupCount int)
 		d.majorityContactAt.advance(start)
 	}
 	// The last confirmation must also expire within maxControlSilence.
-	if d.majorityContactAt.isWithin(maxControlSilence-maxConfirmationAge, start) {
+	if d.isRecent(&d.majorityContactAt, maxControlSilence-maxConfirmationAge, start) {
 		d.confirmedAt.advance(start)
 	}
 	return isComplete
 }
 
 func (d *Directory) isConfirmed(now time.Time) bool {
-	return d.confirmedAt.isWithin(maxConfirmationAge, now)
+	return d.isRecent(&d.confirmedAt, maxConfirmationAge, now)
 }
 
 // waitForConfirmation returns nil once the directory is current enough for a request that arrived at now.

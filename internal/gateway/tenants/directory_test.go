@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/clocks"
+	"github.com/corvane/certkv/internal/cluster/routing"
 )
 
 func TestFewIndexGroupsConfirmTheDirectoryFor60Seconds(t *testing.T) {
 	const groupCount = 6
-	d, start := &Directory{}, time.Now()
+	d, start := &Directory{router: &routing.Router{}}, time.Now()
 	for _, step := range []struct {
 		second, answeredCount int
 		isConfirmed           bool
@@ -28,4 +31,14 @@ func TestFewIndexGroupsConfirmTheDirectoryFor60Seconds(t *testing.T) {
 		require.Equal(t, step.isConfirmed, d.isConfirmed(now), "second=%d", step.second)
 		require.Equal(t, step.isConfirmed, d.CheckContact(now) == nil, "second=%d", step.second)
 	}
+}
+
+func TestConfirmationFromBeforeAPauseIsVoid(t *testing.T) {
+	d, start := &Directory{router: &routing.Router{}}, time.Now()
+	d.recordSurvey(start, 1, 1)
+	resumed := clocks.Local{Now: start.Add(time.Millisecond), Suspended: time.Minute}
+	require.True(t, d.router.Pauses.HasPausedSince(start, resumed))
+	require.False(t, d.isConfirmed(resumed.Now))
+	d.recordSurvey(start.Add(time.Second), 1, 1)
+	require.True(t, d.isConfirmed(start.Add(time.Second)))
 }

@@ -1,0 +1,67 @@
+package clocks
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// pausedMachine has a monotonic clock that shows age, and has stood still for missed.
+type pausedMachine struct {
+	PauseDetector
+	age, missed, suspended time.Duration
+}
+
+func (m *pausedMachine) readLocal() Local {
+	return Local{Now: startTime.Add(m.age), Suspended: m.suspended}
+}
+
+// callSource reports whether a pause was detected during a call. The source answers first, and the reply takes delay.
+func (m *pausedMachine) callSource(groupID uint32, delay time.Duration) bool {
+	m.age += time.Millisecond
+	sentAt, elapsed := m.readLocal().Now, m.age+m.missed
+	m.age += delay
+	m.RecordReply(Source{GroupID: groupID}, 0, elapsed, sentAt, m.readLocal())
+	return m.HasPausedSince(sentAt, m.readLocal())
+}
+
+func TestEachPauseIsDetectedOnce(t *testing.T) {
+	for _, isSuspension := range []bool{false, true} {
+		m := &pausedMachine{}
+		for range 3 {
+			require.False(t, m.callSource(2, 0))
+			require.False(t, m.callSource(3, 0))
+			arrivedAt := m.readLocal().Now
+			m.missed += 2 * time.Second
+			if isSuspension {
+				m.suspended = m.missed
+			}
+			require.Equal(t, isSuspension, m.HasPausedSince(arrivedAt, m.readLocal()))
+			require.Equal(t, !isSuspension, m.callSource(2, 0))
+			require.True(t, m.HasPausedSince(arrivedAt, m.readLocal()))
+		}
+	}
+}
+
+func TestDelaysDriftAndRestartsAreNoPause(t *testing.T) {
+	m := &pausedMachine{}
+	require.False(t, m.callSource(2, time.Minute))
+	require.False(t, m.callSource(2, 0))
+	m.age, m.missed = m.age+time.Hour, 2*time.Second
+	require.False(t, m.callSource(2, 0))
+	m.missed -= time.Minute // The group had no leader.
+	require.False(t, m.callSource(2, 0))
+	require.False(t, m.RecordReply(Source{GroupID: 2}, 1, 24*time.Hour, m.readLocal().Now, m.readLocal()))
+	require.False(t, m.WasDetectedSince(startTime))
+}
+
+func TestReplyThatWaitedThroughAPauseShowsNoSecondOne(t *testing.T) {
+	m := &pausedMachine{}
+	m.callSource(2, 0)
+	sentAt, elapsed := m.readLocal().Now, m.age
+	m.missed += time.Minute
+	require.True(t, m.callSource(2, 0))
+	m.RecordReply(Source{GroupID: 3}, 0, elapsed, sentAt, m.readLocal())
+	require.False(t, m.callSource(3, 0))
+}
