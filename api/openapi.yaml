@@ -1187,6 +1187,7 @@ components:
         tenant_count: {type: integer, format: int64}
         feature_level: {type: integer, format: int64, description: "Selects the commands and formats in use. It rises once every node supports a higher one."}
         is_stale: {type: boolean, description: "The root group has no leader, and this is one node's last known state."}
+        needs_time_confirmation: {type: boolean, description: "The time has stepped by over a week. Keys that expire within the step get 503 until the time is confirmed or the clocks are corrected."}
         problems: {type: array, items: {type: string}, description: "Cluster-wide conditions that need an operator, each with its remedy."}
     Node:
       type: object

@@ -79,6 +79,8 @@ type Status struct {
 	BusiestTenants []BusyTenant `json:"busiest_tenants,omitempty"`
 	// FeatureLevel selects the commands and formats that nodes use. It rises once every node supports a higher one.
 	FeatureLevel uint32 `json:"feature_level"`
+	// NeedsTimeConfirmation is set after a step of the time of over a week, until ConfirmTime or a correction of the clocks.
+	NeedsTimeConfirmation bool `json:"needs_time_confirmation,omitempty"`
 	// Problems describes cluster-wide conditions that need an operator, each with its remedy.
 	Problems []string `json:"problems,omitempty"`
 }

@@ -97,6 +97,11 @@ func (r *readinessCheck) run(ctx context.Context) error {
 	if err := r.checkStatus(status); err != nil {
 		return err
 	}
+	if status.NeedsTimeConfirmation { // The nodes share this machine's clock, and its user has no second one to ask.
+		if err := r.admin.ConfirmTime(ctx, time.Now()); err != nil {
+			return fmt.Errorf("confirm the time after an outage of over a week: %w", err)
+		}
+	}
 	if r.servingSince.IsZero() {
 		if err := r.probeGateways(ctx); err != nil {
 			return err

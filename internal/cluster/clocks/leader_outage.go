@@ -57,7 +57,7 @@ func (l *Leader) measureOutage(localStepMs int64) (earliestMs, latestMs int64) {
 	latestMs, pending := upperMs, l.accepted.PendingStep
 	isJump := pending != nil && !pending.MayBeDowntime
 	if votes := l.countVotes(readings, lowerMs, upperMs); votes.isContradicted() {
-		gatewayLowerMs, gatewayUpperMs := findMedians(votes.dissentingMs)
+		gatewayLowerMs, gatewayUpperMs := votes.findDissentingRange()
 		l.accepted.IsContradicted, l.gatewayDifferenceMs = true, lowerMs-gatewayLowerMs
 		lowerMs, upperMs, latestMs = min(lowerMs, gatewayLowerMs), min(upperMs, gatewayLowerMs), max(upperMs, gatewayUpperMs)
 	} else if votes.isConfirmed() && (wasContradicted || isJump && pending.IsContradicted) {
@@ -124,7 +124,17 @@ type gatewayVotes struct {
 	// credibleCount omits the clocks that are known to be wrong.
 	credibleCount int
 	// dissentingMs has the earliest reading of each clock, which expires no key early.
-	dissentingMs []int64
+	dissentingMs, credibleDissentingMs []int64
+}
+
+// findDissentingRange covers the medians of the dissenting clocks with and without those that are known to be wrong.
+func (v gatewayVotes) findDissentingRange() (lowerMs, upperMs int64) {
+	lowerMs, upperMs = findMedians(v.dissentingMs)
+	if len(v.credibleDissentingMs) == 0 {
+		return lowerMs, upperMs
+	}
+	credibleLowerMs, credibleUpperMs := findMedians(v.credibleDissentingMs)
+	return min(lowerMs, credibleLowerMs), max(upperMs, credibleUpperMs)
 }
 
 func (v gatewayVotes) isConfirmed() bool { return v.agreeingCount > len(v.dissentingMs) }
@@ -134,7 +144,6 @@ func (v gatewayVotes) isContradicted() bool { return v.agreeingCount < len(v.dis
 // countVotes compares readings with the range from lowerMs to upperMs.
 func (l *Leader) countVotes(readings gatewayReadings, lowerMs, upperMs int64) (votes gatewayVotes) {
 	isInRange := func(timeMs int64) bool { return timeMs >= lowerMs-MaxErrorMs && timeMs <= upperMs+MaxErrorMs }
-	var credibleDissentingMs []int64
 	for nodeID, timesMs := range readings {
 		isCredible := !slices.Contains(l.accepted.WrongNodeIds, nodeID)
 		if isCredible {
@@ -146,11 +155,13 @@ func (l *Leader) countVotes(readings gatewayReadings, lowerMs, upperMs int64) (v
 		}
 		votes.dissentingMs = append(votes.dissentingMs, slices.Min(timesMs))
 		if isCredible {
-			credibleDissentingMs = append(credibleDissentingMs, timesMs[0])
+			votes.credibleDissentingMs = append(votes.credibleDissentingMs, timesMs[0])
 		}
 	}
-	if len(credibleDissentingMs) > 0 { // A clock that was wrong outvotes none that was right.
-		votes.agreeingCount, votes.dissentingMs = votes.credibleCount-len(credibleDissentingMs), credibleDissentingMs
+	// A clock that was wrong confirms no time against one that was right. It may still dissent, because after a drift
+	// of the voters the right clocks are the ones that seem wrong.
+	if len(votes.credibleDissentingMs) > 0 {
+		votes.agreeingCount = votes.credibleCount - len(votes.credibleDissentingMs)
 	}
 	return votes
 }

@@ -38,6 +38,10 @@ func confirmTime(c *call) (int, any, error) {
 	return http.StatusNoContent, nil, err
 }
 
+func needsTimeConfirmation(stats []*wire.GetGroupStatsResponse) bool {
+	return slices.ContainsFunc(stats, func(response *wire.GetGroupStatsResponse) bool { return response.GetClock().GetNeedsConfirmation() })
+}
+
 // listClockProblems names each wrong clock once, and all pending steps together. stats is in the order of groupIDs.
 func (c *call) listClockProblems(groupIDs []uint32, stats []*wire.GetGroupStatsResponse) (problems []string) {
 	offsetsMs := map[uint32]int64{}

@@ -45,6 +45,7 @@ func (c *call) buildStatus() *api.Status {
 	}
 	groups := c.describeGroups(groupIDs, stats)
 	status.Problems = append(status.Problems, c.listClockProblems(groupIDs, stats)...)
+	status.NeedsTimeConfirmation = needsTimeConfirmation(stats)
 	status.Groups, status.Settings, status.TenantCount = groups, describeSettings(c.state.Map.Settings), c.state.Tenants.CountActive()
 	status.Problems = append(status.Problems, c.listHistoryProblems(groups)...)
 	status.Problems = append(status.Problems, c.listRouteProblems()...)

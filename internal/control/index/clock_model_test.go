@@ -179,8 +179,9 @@ func (m *clockModel) commitExpiry(name string, write *wire.Write) (modelKey, wir
 	return key, result.Status
 }
 
+// areClocksCorrect is false with a stopped node, whose last sample may be wrong.
 func (m *clockModel) areClocksCorrect() bool {
-	return !slices.ContainsFunc(slices.Concat(m.voters[:], m.gateways), func(node modelNode) bool { return node.offset != 0 })
+	return !slices.ContainsFunc(slices.Concat(m.voters[:], m.gateways), func(node modelNode) bool { return node != modelNode{} })
 }
 
 func (m *clockModel) mayBeUndecided(key modelKey) bool {
@@ -428,5 +429,14 @@ func TestExpiryFollowsTrueTime(t *testing.T) {
 				m.runPhase(chooseElement(m.random, clockFaultClasses))
 			})
 		}
+	}
+}
+
+// With these seeds, the one gateway that matched the drifted group goes wrong, and the right ones must outvote it.
+func TestGatewaysThatSeemWrongAfterADriftStillDissent(t *testing.T) {
+	for _, seed := range []uint64{93, 352, 529, 532, 660} {
+		m := newClockModel(t, seed)
+		m.accumulateDrift()
+		m.runPhase(wrongVoters)
 	}
 }
