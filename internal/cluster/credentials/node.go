@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/corvane/certkv/internal/platform/bootclock"
 )
 
 // Node holds one node's credentials.
@@ -29,7 +31,7 @@ type Node struct {
 	// ExpiresAt is when the certificate or the authority that signed it expires, whichever is earlier.
 	ExpiresAt   time.Time `json:"-"`
 	issuedAt    time.Time
-	loadedAt    time.Time
+	loadedAt    bootclock.Reading
 	authorities []*x509.Certificate
 }
 
@@ -63,7 +65,7 @@ func (n *Node) parseCertificates() error {
 		n.authorities = append(n.authorities, other)
 	}
 	n.ExpiresAt = slices.MinFunc([]time.Time{certificate.NotAfter, authority.NotAfter}, time.Time.Compare)
-	n.issuedAt, n.loadedAt = certificate.NotBefore.Add(clockAllowance), time.Now()
+	n.issuedAt, n.loadedAt = certificate.NotBefore.Add(clockAllowance), bootclock.Read()
 	n.Identity, err = ParseIdentity(certificate)
 	return err
 }
@@ -89,14 +91,14 @@ func (n *Node) NewTLSConfig() *tls.Config {
 		ClientCAs:    roots,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 		ServerName:   serverName,
-		Time:         func() time.Time { return n.chooseVerificationTime(time.Now(), time.Since(n.loadedAt)) },
+		Time:         func() time.Time { return n.chooseVerificationTime(time.Now(), bootclock.GetElapsed(n.loadedAt)) },
 	}
 }
 
 // chooseVerificationTime corrects a wall clock that is outside this node's own certificate, and so would refuse every peer.
-// Past its end, the time of the load plus the monotonic age decides, by which a certificate still expires.
+// Past its end, the time of the load plus the age by the boot clock decides, by which a certificate still expires.
 func (n *Node) chooseVerificationTime(wallTime time.Time, age time.Duration) time.Time {
-	if continued := n.loadedAt.Round(0).Add(age); wallTime.After(n.ExpiresAt) && continued.After(n.issuedAt) && continued.Before(wallTime) {
+	if continued := n.loadedAt.Now.Round(0).Add(age); wallTime.After(n.ExpiresAt) && continued.After(n.issuedAt) && continued.Before(wallTime) {
 		wallTime = continued
 	}
 	return slices.MaxFunc([]time.Time{wallTime, n.issuedAt}, time.Time.Compare)

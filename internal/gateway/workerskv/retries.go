@@ -30,11 +30,16 @@ type callSlot struct {
 	expiresAt time.Time
 }
 
+// hasCall also compares the wall clock, because the monotonic one stands still while the machine is suspended.
+func (s *callSlot) hasCall(hash uint64, now time.Time) bool {
+	return s.hash == hash && now.Before(s.expiresAt) && now.Round(0).Before(s.expiresAt)
+}
+
 func (t *callTable) addCall(hash uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	slot, now := &t.slots[hash%uint64(len(t.slots))], time.Now()
-	if slot.hash != hash || now.After(slot.expiresAt) {
+	if !slot.hasCall(hash, now) {
 		slot.count = 0
 	}
 	*slot = callSlot{hash, slot.count + 1, now.Add(maxRetryDelay)}
@@ -44,7 +49,7 @@ func (t *callTable) takeCall(hash uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	slot := &t.slots[hash%uint64(len(t.slots))]
-	isFound := slot.hash == hash && slot.count > 0 && time.Now().Before(slot.expiresAt)
+	isFound := slot.count > 0 && slot.hasCall(hash, time.Now())
 	if isFound {
 		slot.count--
 	}

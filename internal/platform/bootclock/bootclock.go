@@ -39,7 +39,7 @@ func getWallClockLead(now time.Time) time.Duration {
 
 // Reading has the clocks of this machine at one instant.
 type Reading struct {
-	// Now is used only as a monotonic time.
+	// Now is the monotonic time, and UnixMs the wall clock.
 	Now    time.Time
 	UnixMs int64
 	// Suspended is the time for which the machine has been suspended since the process started. It omits the pauses of

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Every node restarts with a clock that is 2 hours ahead, and is corrected later. No node can tell that from downtime.
+"""Every node restarts with a clock that is 2 hours ahead, and is corrected later. No node can tell that from downtime,
+which is accepted without an operator if it is under a week.
 
 Fails if a key with a TTL of one hour is lost. With CERTKV_OMIT_TRIGGER=1, the clocks are right.
 """

@@ -2,7 +2,7 @@
 """The control nodes restart with clocks that are an hour ahead; the gateway's clock is right. A put sets a TTL of 30 s.
 The clocks are corrected, and the control nodes are then down for 35 s.
 
-Fails if the key gets 200 after its TTL (G8, G29, G30). With CERTKV_OMIT_TRIGGER=1, every clock is right.
+Fails if the key gets 200 after its TTL. With CERTKV_OMIT_TRIGGER=1, every clock is right.
 """
 import os
 import time
@@ -16,7 +16,7 @@ TTL_SECONDS, OUTAGE_SECONDS = 30, 35
 def check_scenario():
     with Cluster(has_clock_offsets=True) as cluster:
         client = cluster.client
-        time.sleep(8)  # The leader logs that it has heard a gateway's clock.
+        time.sleep(8)  # The leader logs that it has a sample of a gateway's clock.
         cluster.kill_nodes(*cluster.control_names)
         cluster.set_clock_offset(STEP_SECONDS, *cluster.control_names)
         cluster.start_nodes(*cluster.control_names)
