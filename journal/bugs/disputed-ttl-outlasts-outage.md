@@ -1,17 +1,29 @@
-# `disputed_ttl_outlasts_outage` (open)
+# `disputed_ttl_outlasts_outage`
 
-- **Found by:** A comparison of docs/guarantees.md with promise G29, and confirmed on real processes.
-- **Symptom:** The control nodes restarted an hour ahead, and a put with a TTL of 30 s got an `expires_at` that was an hour late. After the correction and an outage of 35 s, the key got 200 until 42 s after its TTL (G8, G29).
-- **Cause:** While the time is in doubt, a TTL counts from the later time, so that it cannot end early. Only its elapsed expiry is punctual, and elapsed time stands still without a leader. The key is late by the outages during its TTL, and at most by the clocks' error.
-- **Open:** The attempts below only narrow the bug, and none is in the product. Adding outages to elapsed time would let wrong clocks end write deadlines and stored results. Refusing every TTL in a dispute would let a wrong clock block writes (I16). A rewrite of those keys' expiries when the dispute ends was not built: it could not see an outage before that end either.
-- **Test:** The script, which is expected to fail.
+- **Found by:** A comparison of docs/guarantees.md with the promises, and confirmed on real processes.
+- **Symptom:** The control nodes restarted an hour ahead, and a put with a TTL of 30 s got an `expires_at` that was an hour late. After the correction and an outage of 35 s, the key got 200 until 42 s after its TTL.
+- **Cause:** At an uncertain time, a TTL counts from the later time, so that it cannot end early. Only its elapsed expiry is punctual, and elapsed time stands still without a leader.
+- **Fix:** From feature level 3 on, such a head has its earliest expiry and the group's count of outages. Once that count has changed, the key gets 503 from its earliest expiry on.
+- **Cost:** If the later time was the true one, a live key gets 503 for up to the clocks' error, after an outage or a move.
+- **Tests:** The script, `TestUncertainTTLIsNotServedAfterAnOutage`, and `TestExpiryFollowsTrueTime`, which no longer lets a key live until its reported `expires_at`.
 
-## Attempts
+## Why the earliest expiry alone is not enough
+
+| version | result |
+|---|---|
+| 503 between the two expiries, always (reasoned) | While the clocks are an hour ahead, a new key with a shorter TTL would be refused from its put on. The count of outages keeps it readable while elapsed time is exact. |
+| The earliest time is the start of the reading's range (reasoned) | For 30 s after real downtime, that lacks the whole outage. With right clocks, those TTLs would get 503 that much before their end. |
+| It is the earlier of the voters' and the gateways' times | 40 of 150 runs with corrected gateways served an expired key: there the gateways contradict the pending step without winning the vote on the outage. |
+| **That, or the accepted clock while the pending step is contradicted** | No expired key in 20,000 runs. |
+
+A list entry has fixed fields, which gateways of 33871786 read. So the two numbers are only in the leader's cached entry, and are removed before it is sent.
+
+## Earlier attempts, without a field in the head
 
 All three log a record for each disputed time from which TTLs counted, at most 16. A head matches a record if its `expires_at` minus its elapsed expiry equals that time's offset, within 1 s.
 It gets 503 from an estimate of its true expiry until its elapsed expiry or its `expires_at` removes it. No head, deadline or sweep changes.
 
-`TestExpiryFollowsTrueTime` tolerates this bug, because it lets a key live until its reported `expires_at`. The patches add `-require-true-expiry`, which does not.
+`TestExpiryFollowsTrueTime` then tolerated this bug, because it let a key live until its reported `expires_at`. The patches add `-require-true-expiry`, which does not.
 The table counts failed runs of 1,050 (`-clock-seed-count 150`); a run ends at its first failure.
 
 | estimate of the true expiry | unchanged model: a refusal that it forbids | strict model: expired key served |

@@ -1,0 +1,62 @@
+# Monotonic clocks that stand still
+
+## Problem
+
+The fault model allows any pause, and every test paused a process with SIGSTOP, during which `CLOCK_MONOTONIC` advances. In a suspension it does not, and QEMU also stops `CLOCK_BOOTTIME` while a virtual machine is paused.
+A review of clock_gettime(2) found that, and a stub in place of the vDSO's function reproduced it on 33871786:
+
+| script | suspension | pause; the wall clock steps at once | pause; it steps late or never |
+|---|---|---|---|
+| `suspended_gateway`, 20 s | A put replaced a later one, a deletion hit a recreated tenant, and a revoked token got a value and a list. | the same | the same |
+| `suspended_cluster` | An expired key got 200, and then it and lists got 503 for over a minute. The status blamed three right clocks. | An expired key got 200. | With only the control nodes paused, an expired key got 200. |
+
+Both pass now. No real machine was suspended or paused.
+
+## Options
+
+| question | option (reasoned, unless chosen) | verdict |
+|---|---|---|
+| How does a gateway notice? | Read `CLOCK_BOOTTIME` everywhere | Go has no vDSO call for it, so it costs a system call per reading, and it misses a paused virtual machine. |
+| | The larger advance of the wall and monotonic clocks | Every step would fail the open requests, and a wall clock that never steps shows nothing. |
+| | A group's elapsed time in each reply | It comes with every read and write, but stands still without a leader, and admin changes must work without index groups. |
+| | **That, the uptimes of the root group's replicas, and the boot clock** | Release 33871786 already answers both kinds of request. The boot clock covers a gateway that is suspended with its cluster. |
+| What does it do then? | Subtract the pause from every instant | The pause is known only roughly, and the offset would be global to the process, which tests share. |
+| | **Refuse what began before it** | One comparison. A pause of 1 to 9 s fails requests that SIGSTOP would only have delayed. |
+| What does a leader do? | Add the suspension to elapsed time, as with SIGSTOP | Keys would get 404 at once. But the kernel takes that duration from the hardware clock, so a wrong one would end TTLs and stored results. |
+| | **Treat it as an outage** | It is the rule for elections, including the limit of a week. After a suspension of over 60 s, keys that expired in it get 503 for 30 s. |
+
+`bootclock.Read` took 126 ns, against 90 ns for `time.Now` (one run, on a loaded machine). A get makes one more such call, and a batch of lookups two. Throughput was not measured.
+
+## What the boot clock alone would have missed
+
+- The voters' samples are extrapolated with the monotonic clock, so after a pause the median is old for up to 300 ms. A sample is now unusable if its probe preceded a step forward of the local wall clock.
+- The gateways' samples are extrapolated too. They agreed with the stopped clock, and so *refuted* the voters' right time. Refusing only the keys in doubt until the next sample would have made a real step of the clocks prolong TTLs for 5 s, so requests with an expiry wait for that sample.
+- A root leader that restarted during the pause has no earlier uptime to compare. The gateway then asks the other replicas before it sends a change.
+
+## Every use of elapsed time
+
+These come from a search for `time.Since`, `time.Until`, `Sub`, `After`, `Before` and `performance.now`, and were judged by reading. A stopped clock makes each duration too short.
+
+| node | use | effect of a pause | now |
+|---|---|---|---|
+| gateway | a request's age, from the sockets' instants | old writes and admin changes apply | refused |
+| | conversion of a deadline to a group's time | early, but the retry took a new one | refused |
+| | confirmation of tokens (4 s), and contact with control nodes (60 s) | revoked tokens work | void after a pause |
+| | duration of an upload with an idempotency key | a repetition outlasts its stored result | refused |
+| | SDK calls whose first attempt was answered (10 s) | another call's retry is taken for theirs | also ends by the wall clock; a pause without a step remains |
+| | issued deadlines | early, so the client takes another | unchanged |
+| | rate limits, quota samples, hedges, admission, caches' shares, metering | cost time, or last a period longer | unchanged |
+| control | elapsed time | deadlines and stored results last longer together, as without a leader | unchanged |
+| | the accepted clock, and samples of voters and gateways | expired keys are served | an outage |
+| | deadline of an admin attempt | an abandoned change applies, if the paused node still leads | boot clock; a pause of the whole root group remains |
+| | age of the answers to a revocation's survey | an answer of a process that has restarted is used | boot clock; a pause of the root leader's virtual machine during the survey remains |
+| | confirmation of an incarnation | a replaced process stops later; rejoining keeps it from voting | unchanged |
+| | Raft's ticks, waits for witnesses and tenants, failure detection, repair and purge delays, moves' timeouts | each wait is longer; no lease exists | unchanged |
+| storage | download holds, retries, scrub and compaction intervals, watchdogs | copies stay longer; pins use epochs | unchanged |
+| all | a certificate's age, if the wall clock is past its end | expired certificates work longer | boot clock |
+| Go and TypeScript clients | age of a cached deadline, retry timeout, avoidance of endpoints | the cluster enforces the deadline, so a call takes a round trip more or ends with an unknown outcome | unchanged |
+| | retention of an unknown call's retry token | kept longer, which is the safe side | unchanged |
+| command line | `status --wait`'s age of reports | stricter | unchanged |
+| | timeouts, checkpoint intervals, progress | cost time | unchanged |
+
+[docs/design/clocks.md](../docs/design/clocks.md#limits) has what remains of the mechanism's own cases.
