@@ -124,7 +124,7 @@ The guess was none on disk. `TestDamagedTableYieldsNoWrongRecord` tried each kin
 | The whole file replaced by an older table before its first read | **Old values, without an error.** Pebble's checksums do not name their file, and it compares sizes only at a start. |
 
 Each open of a table now compares its size with the MANIFEST's. Each read is verified against [page checksums in a second file](bugs/kb14-stale-table-blocks.md).
-What remains is a fault of memory or a processor before the checksum is computed, and a bug. A checksum in each head would miss a damaged key and every cache of a gateway,
+Log entries have [their own checksums](entry-checksums.md). What remains is a fault of memory or a processor between an entry and its table, and a bug. A checksum in each head would miss a damaged key and every cache of a gateway,
 so the fault model requires memory with ECC instead.
 
 ## The mechanism

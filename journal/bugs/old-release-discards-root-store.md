@@ -6,4 +6,4 @@
 - **Fix:** A control node raises `consensus.json` to version 3 as soon as its map has feature level 2. A failed write is repeated with the next map, so a full disk stops no node.
 - **Rejected:** Leaving the results out of the checksum. That protects only against this one addition, and the stores that already have such a checksum would need a second rule.
 - **Cost:** One file write. Until that level, a node can still return to 77eb4b2.
-- **Tests:** `TestControlDirectoryRefusesThePreviousReleaseAtFeatureLevel2`, and the script. The two tests of a newer marker now use version 4.
+- **Tests:** `TestControlDirectoryRefusesThePreviousReleaseAtFeatureLevel2`. The script was removed once no running node could be older than 33871786.

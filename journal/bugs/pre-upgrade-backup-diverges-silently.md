@@ -14,3 +14,6 @@
 An abandoned pre-vote can leave a minority above the fence of a node of 77eb4b2. As with an abandoned fence, that matters only if two such nodes roll back during one election.
 
 **Tests.** `TestTwoStartsOnABackupBelowFeatureLevel2Conflict`, and `TestCandidateBelowFeatureLevel2IsOneTermAheadOfAQuorum`, which replaces the test of consecutive terms. `TestRejoinSchedules` runs with all three kinds of candidate.
+
+**Removed.** No running node is older than 33871786 any more, so every candidate now requests votes in its random term at once. The schedules of the rejoin needed consecutive terms to expose a second vote, and now give all candidates
+one offset instead. With seven planted defects of the rejoin, the same schedules failed before and after.
