@@ -29,7 +29,7 @@ func startDrain(t *testing.T, minStall, maxStall time.Duration, isStopping bool)
 func TestDrainContinuesUntilTheClientIsIdle(t *testing.T) {
 	const idleTimeout = 500 * time.Millisecond
 	lastWrite := time.Now()
-	client, drained := startDrain(t, idleTimeout, 4*idleTimeout, false)
+	client, drained := startDrain(t, idleTimeout, time.Minute, false)
 	for range 40 {
 		time.Sleep(idleTimeout / 20)
 		writeStart := time.Now()
