@@ -6,4 +6,4 @@
 - **Fix:** Once no majority disputes the outage, the gateways judge the pending step together with what has counted in this term.
 - **Failed attempt:** Giving every tie on downtime to the voters. Control clocks that start a day ahead then expire keys if one of two gateways is wrong alike, and an existing test failed.
 - **Cost:** None. An election between the two gateways' starts forgets the part that has counted.
-- **Test:** `TestDowntimeCountsWhenAGatewayThatIsBehindReportsFirst`.
+- **Test:** `TestDowntimeIsAcceptedWhenAGatewayThatIsBehindReportsFirst`.

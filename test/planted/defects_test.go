@@ -38,7 +38,7 @@ var defects = []defect{
 		name: "stale read from a deposed leader", scenario: "TestLeaderCutOffFromVoters", expected: []history.Promise{history.PromiseLinearizable},
 		substitutions: []substitution{
 			{"control/consensus/protocol/node.go", "CheckQuorum: true", "CheckQuorum: false"},
-			{"control/consensus/clock.go", "age <= sampleLifetimeTicks*h.options.TickInterval", "age >= 0"},
+			{"cluster/clocks/voter_samples.go", "age <= v.lifetime", "age >= 0"},
 			{"gateway/indexclient/read_round.go", "return confirmedCount > len(response.Voters)/2", "return confirmedCount > 0"},
 			{"control/index/lookup.go", "g.replica.ReadBarrier(func(err error) { l.readCache(classifyError(err)) })", "l.readCache(nil)"},
 		},

@@ -168,8 +168,8 @@ var removedSafeguards = []struct {
 		substitution{"control/index/list.go", "_, err := g.checkLeadership(); err != nil", "err := error(nil); err != nil"},
 	},
 	{
-		"delay of clock steps", "control/index", "TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt",
-		substitution{"control/index/clock.go", "case isImmediate || isCorrection:", "case stepMs != 0 || isImmediate || isCorrection:"},
+		"delay of clock steps", "control/index", "TestUncertainTimeRefusesOnlyTheRequestsThatDependOnIt",
+		substitution{"cluster/clocks/leader_step.go", "case isImmediate || isCorrection:", "case stepMs != 0 || isImmediate || isCorrection:"},
 	},
 	{
 		"retention by elapsed time", "control/index", "TestWrongClocksChangeNeitherRetentionNorTTL",
@@ -186,6 +186,42 @@ var removedSafeguards = []struct {
 	{
 		"cancellation of a move by a clock step", "control/index", "TestJumpAfterTheLastChunkDoesNotReachTheTarget",
 		substitution{"control/index/state/apply_time.go", "isStep && IsServingExports(move)", "isStep && isRewind && IsServingExports(move)"},
+	},
+	{
+		"confirmation of a step of over a week", "control/index", "TestOnlyAnOperatorAcceptsAStepOfOverAWeek",
+		substitution{"cluster/clocks/leader_step.go", " && step.SizeMs <= MaxUnconfirmedStepMs", ""},
+	},
+	{
+		"earliest expiry", "control/index", "TestUncertainTTLIsNotServedAfterAnOutage",
+		substitution{"cluster/clocks/leader.go", "entry.EarliestTimeMs = earliestMs", "_ = earliestMs"},
+	},
+	{
+		"dissent of gateways that seem wrong", "control/index", "TestGatewaysThatSeemWrongAfterADriftStillDissent",
+		substitution{"cluster/clocks/leader_outage.go", "votes.agreeingCount = votes.credibleCount - len(votes.credibleDissentingMs)", "votes.agreeingCount, votes.dissentingMs = votes.credibleCount-len(votes.credibleDissentingMs), votes.credibleDissentingMs"},
+	},
+	{
+		"suspension of a leader", "control/index", "TestSuspensionIsDowntime",
+		substitution{"cluster/clocks/node.go", "local.Suspended-n.suspended > minLocalStepMs*time.Millisecond", "false"},
+	},
+	{
+		"pause of a leader", "control/index", "TestGatewaysShowAPauseThatNoClockOfTheVotersShows",
+		substitution{"cluster/clocks/node.go", "previous.pauseCount == n.pauseCount", "false"},
+	},
+	{
+		"gateways' samples from before a local step", "control/index", "TestSamplesFromBeforeALocalStepRefuteNoStep",
+		substitution{"cluster/clocks/leader.go", "readGatewayTimes(l.input.Now, true)", "readGatewayTimes(l.input.Now, false)"},
+	},
+	{
+		"voters' samples from before a local step", "cluster/clocks", "TestSamplesThatWereProbedBeforeALocalStepAreUnusable",
+		substitution{"cluster/clocks/voter_samples.go", "!probedAt.Before(v.local.steppedAt)", "!probedAt.IsZero()"},
+	},
+	{
+		"pause of a gateway", "gateway", "TestRequestFromBeforeAPauseOfTheMachineIsRefused",
+		substitution{"gateway/inflight/request.go", "return errPaused", "return nil"},
+	},
+	{
+		"confirmation of tokens before a pause", "gateway/tenants", "TestConfirmationFromBeforeAPauseIsVoid",
+		substitution{"gateway/tenants/directory.go", " && !d.router.Pauses.WasDetectedSince(*latest.value.Load())", ""},
 	},
 	{
 		"round trip of clock samples", "control/consensus", "TestLastingDelayDoesNotSetMedianTimeBack",

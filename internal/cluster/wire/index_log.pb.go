@@ -230,11 +230,11 @@ type AcceptedClock struct {
 	PendingStep *ClockStep             `protobuf:"bytes,2,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
 	// The last step that was accepted after it was pending.
 	LastStepMs int64 `protobuf:"varint,3,opt,name=last_step_ms,json=lastStepMs,proto3" json:"last_step_ms,omitempty"`
-	// A leader has heard a gateway's clock, so no outage or step counts without one. These fields need feature level 2.
+	// A leader has received a gateway's sample, so no outage or step is accepted without one. These fields need feature level 2.
 	HasGatewayClocks bool `protobuf:"varint,91,opt,name=has_gateway_clocks,json=hasGatewayClocks,proto3" json:"has_gateway_clocks,omitempty"`
 	// The gateways contradict the voters on the length of the last outage.
 	IsContradicted bool `protobuf:"varint,92,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
-	// The voters and gateways whose clocks were wrong when a synchronized leader last heard them, sorted.
+	// The voters and gateways whose clocks were wrong in the last samples of a synchronized leader, sorted.
 	WrongNodeIds []uint32 `protobuf:"varint,93,rep,packed,name=wrong_node_ids,json=wrongNodeIds,proto3" json:"wrong_node_ids,omitempty"`
 	// How far the gateways in wrong_node_ids were then ahead of the accepted clock, sorted by node id.
 	GatewayErrors []*ClockOffset `protobuf:"bytes,117,rep,name=gateway_errors,json=gatewayErrors,proto3" json:"gateway_errors,omitempty"`
@@ -338,7 +338,7 @@ type ClockStep struct {
 	StartElapsedMs int64                  `protobuf:"varint,2,opt,name=start_elapsed_ms,json=startElapsedMs,proto3" json:"start_elapsed_ms,omitempty"`
 	// It is forward, and appeared while the group had no leader.
 	MayBeDowntime bool `protobuf:"varint,3,opt,name=may_be_downtime,json=mayBeDowntime,proto3" json:"may_be_downtime,omitempty"`
-	// The gateways contradict it, or none is heard. From feature level 2 on.
+	// The gateways contradict it, or the leader has no sample. From feature level 2 on.
 	IsContradicted bool `protobuf:"varint,85,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
 	// A leader that was not synchronized measured it, so an unknown part is an outage. From feature level 2 on.
 	IncludesOutage bool `protobuf:"varint,91,opt,name=includes_outage,json=includesOutage,proto3" json:"includes_outage,omitempty"`

@@ -41,7 +41,7 @@ func TestGatewaysLimitTheOutageThatClocksAheadShow(t *testing.T) {
 	}
 }
 
-func TestClocksBehindHideNoOutageAndTheirCorrectionCountsAfterAnElection(t *testing.T) {
+func TestClocksBehindHideNoOutageAndTheirCorrectionIsAcceptedAfterAnElection(t *testing.T) {
 	for _, offset := range []time.Duration{-85 * time.Second, -time.Hour} {
 		h := newHarnessWithGateway(t, 90*time.Second, 0)
 		h.restartWithOffset(95*time.Second, offset)
@@ -81,7 +81,7 @@ func TestRequestsThatDependOnTheOutageWaitForAGatewayClock(t *testing.T) {
 	h.requireStatus(committed, firstGroup, h.newExpiringPut("new", time.Minute))
 }
 
-func TestDowntimeCountsOnlyWithAGatewayWhichProlongsNoDelay(t *testing.T) {
+func TestDowntimeIsAcceptedOnlyWithAGatewayWhichProlongsNoDelay(t *testing.T) {
 	for offset, expectedKeyCount := range map[time.Duration]uint64{0: 1, day: 2} {
 		h := newHarnessWithGateway(t, time.Hour, 0)
 		h.restartWithOffset(2*time.Hour-min(offset, 2*time.Hour), offset)
@@ -93,7 +93,7 @@ func TestDowntimeCountsOnlyWithAGatewayWhichProlongsNoDelay(t *testing.T) {
 	}
 }
 
-func TestGatewayClockThatWasWrongBeforeAnElectionDisputesNothing(t *testing.T) {
+func TestGatewayClockThatWasWrongBeforeAnElectionContradictsNothing(t *testing.T) {
 	for _, gatewayOffset := range []time.Duration{day, -10 * time.Second} {
 		h := newHarnessWithGateway(t, 45*time.Second, gatewayOffset)
 		h.restartWithOffset(30*time.Second, 0)
@@ -103,7 +103,7 @@ func TestGatewayClockThatWasWrongBeforeAnElectionDisputesNothing(t *testing.T) {
 	}
 }
 
-func TestConfirmationEndsADisputeWithTheGateways(t *testing.T) {
+func TestConfirmationOverridesTheGateways(t *testing.T) {
 	for _, gatewayOffset := range []time.Duration{day, -20 * time.Second} {
 		h := newHarnessWithGateway(t, 45*time.Second, 0)
 		h.restartWithOffset(30*time.Second, 0)

@@ -54,7 +54,7 @@ func (h *harness) newAbsolutePut(name string, lifetime time.Duration) *wire.Writ
 	return write
 }
 
-func TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt(t *testing.T) {
+func TestUncertainTimeRefusesOnlyTheRequestsThatDependOnIt(t *testing.T) {
 	for name, clocks := range map[string]struct{ offset, spread time.Duration }{
 		"half ahead": {0, day}, "most ahead": {day, 0}, "half ahead and half behind": {-day, 2 * day},
 	} {
@@ -94,7 +94,7 @@ func TestDisputedTimeRefusesOnlyTheRequestsThatDependOnIt(t *testing.T) {
 	}
 }
 
-func TestSpreadWithinTheSkewLimitIsNoDispute(t *testing.T) {
+func TestSpreadWithinTheSkewLimitIsNotUncertain(t *testing.T) {
 	h := newHarness(t)
 	h.commitAll([]*wire.Write{h.newExpiringPut("short", 2*time.Second)})
 	h.replicas[firstGroup].clockSpread = clocks.MaxSkewMs * time.Millisecond
@@ -126,7 +126,7 @@ func TestWrongClocksChangeNeitherRetentionNorTTL(t *testing.T) {
 	}
 }
 
-func TestStepCountsOnceItHasLastedAndEndsWithItsCorrection(t *testing.T) {
+func TestStepIsAcceptedOnceItHasLastedAndEndsWithItsCorrection(t *testing.T) {
 	h := newHarness(t)
 	h.commitAll([]*wire.Write{h.newExpiringPut("before", time.Hour)})
 	h.replicas[firstGroup].minorityClockOffset = day

@@ -18,7 +18,7 @@ func (h *harness) reportGatewayClock(index uint32, offset time.Duration, steadyS
 	call(h, h.service.Commit, &wire.CommitRequest{GroupId: firstGroup, GatewayClock: sample})
 }
 
-func TestDelayedGatewaySampleDisputesNoOutage(t *testing.T) {
+func TestDelayedGatewaySampleContradictsNoOutage(t *testing.T) {
 	h := newHarnessWithGateway(t, 15*time.Second, 0)
 	startedAt := h.runtime.now
 	h.reportGatewayClock(0, 0, startedAt)
@@ -47,7 +47,7 @@ func TestOnlyAGatewayThatRanThroughTheOutageMayLengthenIt(t *testing.T) {
 	}
 }
 
-func TestDowntimeCountsWhenAGatewayThatIsBehindReportsFirst(t *testing.T) {
+func TestDowntimeIsAcceptedWhenAGatewayThatIsBehindReportsFirst(t *testing.T) {
 	h := newHarnessWithGateway(t, 59*time.Minute, 0)
 	h.restartWithOffset(time.Hour, 0)
 	h.advanceClock(2 * clocks.DowntimeDelayMs * time.Millisecond)
@@ -85,7 +85,7 @@ func TestGatewayClockThatWasWrongConfirmsNoStepBeforeTheOthersReport(t *testing.
 	}
 }
 
-func TestNewGatewayThatIsAheadDisputesNoDowntimeThatHasCounted(t *testing.T) {
+func TestNewGatewayThatIsAheadContradictsNoAcceptedDowntime(t *testing.T) {
 	const offset = 25 * time.Second
 	h := newHarnessWithGateway(t, time.Minute, 0)
 	h.restartWithOffset(90*time.Second, 0)
@@ -135,7 +135,7 @@ func TestCorrectedGatewayContradictsAStepInATie(t *testing.T) {
 	}
 }
 
-func TestGatewaysWithALoggedErrorDisputeAnOutage(t *testing.T) {
+func TestGatewaysWithALoggedErrorContradictAnOutage(t *testing.T) {
 	const step = 55 * time.Second
 	for _, offset := range []time.Duration{-3 * time.Second, 3 * time.Second, -time.Hour} {
 		for _, isConfirmed := range []bool{false, true} {

@@ -113,10 +113,10 @@ func TestDeleteUnderAnEarlierClockWins(t *testing.T) {
 	write.ExpiresAtMs = h.runtime.now.Add(-2 * time.Hour).UnixMilli()
 	h.requireStatus(wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST, firstGroup, write)
 
-	disputed := h.newAbsolutePut("k", -time.Minute)
-	h.requireStatus(notOwned, firstGroup, disputed)
+	undecided := h.newAbsolutePut("k", -time.Minute)
+	h.requireStatus(notOwned, firstGroup, undecided)
 	h.advanceClock(maintenanceInterval)
-	h.requireStatus(committed, firstGroup, disputed)
+	h.requireStatus(committed, firstGroup, undecided)
 	h.requireUndecided("k")
 }
 

@@ -27,7 +27,7 @@ func (h *harness) advanceWithGateways(duration time.Duration, offsets ...time.Du
 	}
 }
 
-func TestWrongClocksAtAStartDoNotCountWhileGatewaysContradictThem(t *testing.T) {
+func TestWrongClocksAtAStartAreNotAcceptedWhileGatewaysContradictThem(t *testing.T) {
 	h := newHarness(t)
 	h.commitAll([]*wire.Write{h.newExpiringPut("key", time.Hour)})
 	h.replicas[firstGroup].clockOffset, h.replicas[firstGroup].minorityClockOffset = day, day

@@ -52,8 +52,13 @@ func (c *Client) FetchGroupTime(task *eventloop.Task, groupID uint32, deadline t
 
 // FetchTimeRange returns the group's median time, and a later time if downtime may have passed since.
 func (c *Client) FetchTimeRange(task *eventloop.Task, groupID uint32, deadline time.Time) (timeMs, latestTimeMs int64, err error) {
-	response, err := callLeader(c.leaders, task, groupID, wire.Commit, &wire.CommitRequest{GroupId: groupID}, deadline)
-	return response.GetTimeMs(), response.GetLatestTimeMs(), err
+	var finished eventloop.Event
+	c.leaders.startTimeQuery(&wire.GetGroupTimeRequest{GroupId: groupID}, deadline, func(response *wire.CommitResponse, callErr error) {
+		timeMs, latestTimeMs, err = response.GetTimeMs(), response.GetLatestTimeMs(), callErr
+		finished.Set()
+	})
+	finished.Wait(task)
+	return timeMs, latestTimeMs, err
 }
 
 // RefreshClocks requests a sample from each index group that has not answered recently. It does not block.
@@ -61,8 +66,7 @@ func (c *Client) RefreshClocks() {
 	now := time.Now()
 	for groupID := range c.Maps.Get().Groups {
 		if groupID != clustermap.RootGroupID && c.groupTimes.IsSampleDue(groupID, now) {
-			request := &wire.CommitRequest{GroupId: groupID}
-			startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.Commit, request, now.Add(sampleRefreshTimeout),
+			c.leaders.startTimeQuery(&wire.GetGroupTimeRequest{GroupId: groupID}, now.Add(sampleRefreshTimeout),
 				func(response *wire.CommitResponse, err error) {
 					c.recordGroupTime(groupID, response.GetElapsedMs(), now, 0)
 					if err != nil {
@@ -99,8 +103,7 @@ func (c *Client) ReportWallClock() {
 	}
 	wallClock := &wire.GatewayClock{NodeId: c.Identity.NodeID, UnixMs: local.UnixMs, SteadySinceUnixMs: steadySinceUnixMs}
 	for _, nodeID := range slices.Sorted(maps.Keys(groupIDsByNodeID)) {
-		request := &wire.CommitRequest{GroupId: groupIDsByNodeID[nodeID], GatewayClock: wallClock}
-		wire.Commit.Start(c.Router.Client, current.GetTarget(nodeID), request, nil, wallClockReportTimeout, func(*wire.CommitResponse, error) {})
+		c.leaders.sendClockSample(groupIDsByNodeID[nodeID], current.GetTarget(nodeID), wallClock, wallClockReportTimeout)
 	}
 }
 
