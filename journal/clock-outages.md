@@ -1,5 +1,7 @@
 # One rule for the time without a leader
 
+[docs/design/clocks.md](../docs/design/clocks.md) describes the current mechanism, and [clock-package.md](clock-package.md) its later changes.
+
 ## Problem
 
 Elapsed time stands still without a leader, so a new leader's accepted clock is only a lower bound. It took the voters' lead over that clock for the outage,
@@ -35,7 +37,7 @@ The code before this rule failed 5 of the 32 runs that the test then had. `clock
 - A gateway that was wrong before an outage, and is corrected in it, cannot object to voters that go wrong by the amount of that correction in the same outage. Nor can one that stays wrong object to voters that take on its error.
 - A synchronized leader follows drift and steps of up to 1.5 s without asking the gateways.
 - If the gateways restart too, control clocks that start behind hide the outage.
-- A TTL that starts while the time is in doubt counts from the later time. Elapsed time ends it punctually, unless [another outage follows](bugs/disputed-ttl-outlasts-outage.md).
+- A TTL that starts while the time is in doubt counts from the later time. Elapsed time ends it punctually, or [after another outage](bugs/disputed-ttl-outlasts-outage.md) its earliest expiry does.
 - A move while no gateway runs still tolerates 5 s.
 
 ## Cost
