@@ -5,11 +5,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/test/testcluster"
 )
@@ -23,6 +27,11 @@ const (
 
 var selection = flag.String("scripts", "",
 	`"open" runs the scripts of expected_failures.txt, "correctness" also those on losses, wrong answers and leaks, and "all" every script`)
+
+// A script mostly waits, and uses about a quarter of a core.
+var jobCount = flag.Int("jobs", 3+runtime.NumCPU()*3/4, "number of scripts that run at once")
+
+var durationPattern = regexp.MustCompile(`[Tt]akes (?:about )?(\d+) minutes`)
 
 var releasedCommits = []string{"33f4980", "77eb4b2", "33871786"}
 
@@ -59,6 +68,17 @@ func listScripts(t *testing.T) []string {
 	paths, err := filepath.Glob("*/*.py")
 	require.NoError(t, err)
 	return slices.DeleteFunc(paths, func(path string) bool { return !strings.Contains(readText(t, path), "run_scenario(") })
+}
+
+// readStatedMinutes returns the duration in a script's docstring, or 0. A long script that started last would prolong the run.
+func readStatedMinutes(t *testing.T, path string) int {
+	match := durationPattern.FindStringSubmatch(readText(t, path))
+	if match == nil {
+		return 0
+	}
+	minutes, err := strconv.Atoi(match[1])
+	require.NoError(t, err)
+	return minutes
 }
 
 func listExpectedFailures(t *testing.T) []string {
@@ -98,24 +118,28 @@ func TestScripts(t *testing.T) {
 			*selection == "correctness" && isCorrectnessScript(t, path)
 		return !isSelected
 	})
+	slices.SortStableFunc(paths, func(a, b string) int { return readStatedMinutes(t, b) - readStatedMinutes(t, a) })
 	exclusivePaths := make(chan string, len(paths))
 	t.Run("concurrent", func(t *testing.T) {
+		var scripts errgroup.Group // Unlike t.Parallel, it starts them in order.
+		scripts.SetLimit(*jobCount)
 		for _, path := range paths {
 			name := getScriptName(path)
 			if slices.Contains(exclusiveScripts, name) {
 				exclusivePaths <- path
 				continue
 			}
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
+			checkScript := func(t *testing.T) {
 				if result := runScript(t, path, environment); result.hasVerdict() {
 					result.checkVerdict(t, slices.Contains(expectedFailures, name))
 				} else {
 					t.Logf("the script runs again without other load: %s", result.lastLine)
 					exclusivePaths <- path
 				}
-			})
+			}
+			scripts.Go(func() error { t.Run(name, checkScript); return nil })
 		}
+		require.NoError(t, scripts.Wait())
 	})
 	close(exclusivePaths)
 	t.Run("exclusive", func(t *testing.T) {
