@@ -14,6 +14,6 @@
   | the body `{}` where none is declared | Some JSON clients send it for no body. |
   | the other fields of a list's entry in `POST /v1/keys` | Passing a page back is natural, and the version implies them. |
   | a form's `Content-Type` on a copy, which then keeps the source's | curl adds it. Values that curl uploaded have that type, and a client library must be able to set it, so it applies with `X-Write-Deadline`. |
-  | a form's or JSON's `Content-Type` on a renewal | HTTP libraries add it to every request. |
+  | the `Content-Type` of a form, of JSON or of `fetch` on a renewal | HTTP libraries add it to every request. |
 
 - **Tests:** `TestEveryOperationRefusesUndeclaredInput`, which reads the OpenAPI file, `TestRoutesRefuseUndeclaredFieldsAndValues` and `TestCopyIgnoresTheTypeOfItsEmptyForm`.

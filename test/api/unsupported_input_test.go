@@ -126,6 +126,10 @@ func TestCopyIgnoresTheTypeOfItsEmptyForm(t *testing.T) {
 		return n.callNative(t, 200, "GET", "/copy", "").header.Get("Content-Type")
 	}
 	require.Equal(t, "image/png", getCopiedType("Content-Type", formType))
+	require.Equal(t, "image/png", getCopiedType("Content-Type", formType+"; charset=UTF-8"))
+	for _, libraryType := range []string{formType + "; charset=UTF-8", "application/json", "text/plain;charset=UTF-8"} {
+		n.callNative(t, 200, "PATCH", "/source?ttl=3600", "", "Content-Type", libraryType)
+	}
 	require.Equal(t, "text/html", getCopiedType("Content-Type", "text/html"))
 	require.Equal(t, formType, getCopiedType("Content-Type", formType, "Idempotency-Key", "a", "X-Write-Deadline", source.header.Get("X-Write-Deadline")))
 }

@@ -2,10 +2,10 @@ package httpapi
 
 import (
 	"cmp"
+	"mime"
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -68,11 +68,13 @@ func checkPostIsCopy(ctx *httpserver.Exchange) error {
 // selectContentType drops a type that an HTTP library has added for the empty body, as curl -d does for a form.
 // The client libraries add none, and always send a deadline.
 func selectContentType(ctx *httpserver.Exchange, contentType string) (string, error) {
-	isForm := contentType == "application/x-www-form-urlencoded"
+	const fetchDefaultType = "text/plain;charset=UTF-8"
+	mediaType, _, _ := mime.ParseMediaType(contentType)
+	isForm := mediaType == "application/x-www-form-urlencoded"
 	switch {
 	case ctx.IsPost() && (!isForm || len(ctx.Request.Header.Peek(httpio.DeadlineHeader)) > 0):
 		return contentType, nil
-	case contentType == "" || isForm || strings.HasPrefix(contentType, httpio.JSONContentType):
+	case contentType == "" || isForm || mediaType == httpio.JSONContentType || contentType == fetchDefaultType:
 		return "", nil
 	}
 	return "", apierror.Invalidf("header_unsupported", "Content-Type is %.100q, but a renewal changes only the expiry", contentType)
