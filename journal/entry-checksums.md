@@ -58,7 +58,7 @@ with a wrong gateway checksum for the leader's, and refuses it.
 Cutting the log at the damaged entry would be cheaper than a snapshot. But the replica may have acknowledged that entry, so it would need a rejoin anyway, and a second way of recovery for a rare fault.
 The price is that of any empty replica: with 3 voters, it rejoins only while both others run.
 
-Each check except the one before a report has a test that fails without it, in `consensus/entry_checksum_test.go` and `log_archive_test.go`.
+Each check has a test that fails without it, in `consensus/entry_checksum_test.go` and `log_archive_test.go`.
 The simulation flips a bit of one key in a node's log. Without checksums, 4 of its first 24 seeds failed: two did not converge, and in two the bit was in a route of the root group, which then had two maps for one epoch. With them, the first 64 passed.
 
 ## Cost

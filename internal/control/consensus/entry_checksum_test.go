@@ -179,6 +179,18 @@ func TestDamagedTermOfTheLastEntryElectsNoOutdatedLog(t *testing.T) {
 	s.requireReplacement(1)
 }
 
+func TestDamagedTermOfTheLastEntryIsNotReported(t *testing.T) {
+	t.Parallel()
+	s := newSchedule(t, 3, lagNone)
+	s.commitWithoutNode3()
+	*s.getLastEntry(1).Term = 1
+	s.restart(3)
+	for _, envelope := range s.deliverAll(matchRejoin(3, 1)) {
+		require.Nil(t, envelope.Report)
+	}
+	s.requireReplacement(1)
+}
+
 func TestDamagedEntryIsNoSecondHistory(t *testing.T) {
 	t.Parallel()
 	s := newSchedule(t, 3, lagNone)
