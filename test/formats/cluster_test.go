@@ -19,6 +19,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/gateway/httpapi"
+	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage"
 )
 
@@ -87,6 +88,8 @@ func (c *cluster) start() (stop func()) {
 	for name := range c.configs {
 		running.Go(func() { assert.NoError(c.t, c.runNode(ctx, name), name) })
 	}
+	operator := c.connectAdmin()
+	running.Go(func() { confirmOutages(ctx, operator) })
 	stop = func() {
 		cancel()
 		running.Wait()
@@ -94,6 +97,15 @@ func (c *cluster) start() (stop func()) {
 	c.t.Cleanup(stop)
 	c.waitUntilHealthy()
 	return stop
+}
+
+// confirmOutages acts as the operator of a fixture that is over a week old, whose cluster is not healthy until then.
+func confirmOutages(ctx context.Context, operator *admin.Client) {
+	for pace.Sleep(ctx, time.Second) {
+		if status, err := operator.GetStatus(ctx); err == nil && status.NeedsTimeConfirmation {
+			_ = operator.ConfirmTime(ctx, time.Now()) // After a failure, the next status asks again.
+		}
+	}
 }
 
 func (c *cluster) waitUntilHealthy() {
