@@ -3,6 +3,8 @@ package main
 import (
 	"crypto/rand"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,6 +29,32 @@ func TestKeysOnRealCluster(t *testing.T) {
 	checkConditionsAndRanges(t, tenant)
 	checkKeyCommands(t, sh)
 	checkExportRoundTrip(t, sh, tenant)
+}
+
+func TestUnknownOutcomePrintsATokenThatRepeatsTheWrite(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		code, isRefused := map[string]string{
+			"none": "deadline_required", "first;repeated": "deadline_expired",
+		}[request.Header.Get("X-Write-Deadline")]
+		if !isRefused {
+			writer.WriteHeader(http.StatusGatewayTimeout)
+			return
+		}
+		writer.Header().Set("X-Write-Deadline", "first")
+		writer.Header().Set("X-Certkv-Error", code)
+		writer.WriteHeader(http.StatusConflict)
+	}))
+	defer gateway.Close()
+	sh := newShell(t).withVariable(discovery.EndpointsVariable, gateway.URL).withVariable("CERTKV_TOKEN", "token")
+	for _, command := range []string{"put key value", "delete key", "copy source key", "renew key --ttl 60"} {
+		arguments := append(strings.Fields(command), "--retry-timeout=0")
+		_, message, exitStatus := sh.execute("", arguments...)
+		require.Equal(t, 5, exitStatus, message)
+		words := strings.Fields(message)
+		_, message, exitStatus = sh.execute("", append(arguments, words[len(words)-1])...)
+		require.Equal(t, 5, exitStatus, message)
+		require.Contains(t, message, "no repetition can tell the outcome")
+	}
 }
 
 func checkUnusualKeys(t *testing.T, tenant *client.Client) {
