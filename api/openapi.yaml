@@ -911,6 +911,18 @@ paths:
               schema: {$ref: "#/components/schemas/AcceptRollbackResponse"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/admin/groups/skip-witnesses:
+    post:
+      operationId: skipWitnesses
+      summary: Let restarted control nodes serve without the storage nodes that could show a rollback
+      tags: [admin]
+      security: [{adminToken: []}]
+      parameters: [{$ref: "#/components/parameters/Signature"}]
+      responses:
+        "204":
+          description: The control nodes that answered no longer wait. Nothing is recorded for their next start.
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/admin/ranges:
     get:
       operationId: listRanges

@@ -22,7 +22,9 @@ const maxResponseBytes = 256 << 20
 const SignatureParameter = "signature"
 
 // signedPaths are the routes of recovery commands. DeclareLostRequest has its signature in a field.
-var signedPaths = []string{"/v1/admin/settings", "/v1/admin/maintenance", "/v1/admin/allow-move", "/v1/admin/groups/accept-rollback"}
+var signedPaths = []string{
+	"/v1/admin/settings", "/v1/admin/maintenance", "/v1/admin/allow-move", "/v1/admin/groups/accept-rollback", "/v1/admin/groups/skip-witnesses",
+}
 
 // AcceptsSignature reports whether a change at path may need SignatureParameter.
 func AcceptsSignature(path string) bool { return slices.Contains(signedPaths, path) }

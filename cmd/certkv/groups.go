@@ -41,7 +41,21 @@ func newGroupCommand() *cobra.Command {
 		}),
 		newDeclareLostCommand(),
 		newAcceptRollbackCommand(),
+		newSkipWitnessesCommand(),
 	)
+}
+
+func newSkipWitnessesCommand() *cobra.Command {
+	var isConfirmed bool
+	summary := "Serve without the storage nodes that could show a rollback; only if no control disk was restored"
+	command := newRecoveryCommand("skip-witnesses", summary, cobra.NoArgs, func(call *adminCall) error {
+		if !isConfirmed && !askForConfirmation(call, "confirm that no control node runs on a restored disk") {
+			return errNotConfirmed
+		}
+		return call.confirm(call.client.SkipWitnesses(call.ctx), "The control nodes no longer wait for silent witnesses.")
+	})
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
+	return command
 }
 
 func newAcceptRollbackCommand() *cobra.Command {

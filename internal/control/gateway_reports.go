@@ -61,9 +61,7 @@ func (r *gatewayReports) probeGateways(ctx context.Context, nodeIDs []uint32) (s
 }
 
 func (n *controlNode) receiveCommits(ctx context.Context, call *rpc.Incoming, request *wire.ReportCommitsRequest) (*wire.MapEpoch, error) {
-	for groupID, position := range request.Positions {
-		n.index.RecordWitnessedCommit(groupID, position)
-	}
+	n.Verifier.RecordReport(call.Peer.NodeID, request.Positions)
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
 	defer cancel()
 	n.gateways.recordReport(call.Peer.NodeID, cancel)

@@ -171,3 +171,12 @@ func (n *controlNode) declareLost(_ context.Context, _ *rpc.Incoming, request *w
 	}
 	return &wire.Empty{}, nil
 }
+
+func (n *controlNode) listCommits(context.Context, *rpc.Incoming, *wire.Empty) (*wire.WitnessedCommits, error) {
+	return n.Verifier.ListCommits(), nil
+}
+
+func (n *controlNode) skipWitnesses(context.Context, *rpc.Incoming, *wire.Empty) (*wire.Empty, error) {
+	n.Verifier.SkipWitnesses()
+	return &wire.Empty{}, nil
+}

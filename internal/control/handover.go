@@ -9,7 +9,7 @@ import (
 )
 
 func (n *controlNode) finishHandover(ctx context.Context, _ *rpc.Incoming, request *wire.FinishHandoverRequest) (*wire.MoveProgress, error) {
-	progress, err := n.index.GetMove(request.GroupId)
+	progress, err := n.Index.GetMove(request.GroupId)
 	if err != nil {
 		return nil, err
 	}

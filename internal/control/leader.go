@@ -94,7 +94,7 @@ func (l *leader) buildTermConfig() TermConfig {
 			_, err := routing.CallLeader(ctx, n.Router, request.GroupId, wire.RaiseEpochFloor, request, attemptTimeout)
 			return err
 		},
-		CanConfirmHistory: n.canConfirmHistory,
+		CanConfirmHistory: n.Verifier.CanConfirmHistory,
 		ListMemberships: func(ctx context.Context, nodeID uint32) (*wire.ListMembershipsResponse, error) {
 			return wire.ListMemberships.Call(ctx, n.Client, l.GetState().Map.GetTarget(nodeID), &wire.Empty{})
 		},

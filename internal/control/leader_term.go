@@ -18,7 +18,7 @@ import (
 
 // TermConfig holds the dependencies of a LeaderTerm. All are required.
 type TermConfig struct {
-	// CanConfirmHistory, unless nil, can delay a confirmation that the storage nodes allow.
+	// CanConfirmHistory can delay a confirmation that the storage nodes allow.
 	CanConfirmHistory func() bool
 
 	Machine *root.Machine
@@ -93,7 +93,7 @@ func (l *LeaderTerm) ExecutePlans(ctx context.Context) {
 		commands := l.scheduler.Plan(l.GetState(), l.config.Runtime.Now())
 		l.mutex.Unlock()
 		commands = slices.DeleteFunc(commands, func(command *root.Command) bool {
-			return command.GetConfirmHistory() != nil && l.config.CanConfirmHistory != nil && !l.config.CanConfirmHistory()
+			return command.GetConfirmHistory() != nil && !l.config.CanConfirmHistory()
 		})
 		if len(commands) == 0 {
 			continue

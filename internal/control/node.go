@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -18,8 +19,10 @@ import (
 	"github.com/corvane/certkv/internal/cluster/incarnation"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/receipt"
+	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/control/admin"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/rpctransport"
@@ -42,19 +45,15 @@ type Options struct {
 
 type controlNode struct {
 	*node.Base
+	*Core
 	options  Options
 	host     *consensus.Host
-	index    *index.Service
 	admin    *admin.Server
 	replicas *replicaSet
-
-	witnesses *storageWitnesses
 
 	// tenants, like Base.Maps, has the newest state from the local root replica or from any peer.
 	tenants             *clustermap.Tenants
 	areTenantsConfirmed atomic.Bool
-	isHistoryVerified   atomic.Bool
-	servingSince        time.Time
 	gateways            *gatewayReports
 	deltas              deltaCache
 	fallback            fallbackGate
@@ -111,9 +110,6 @@ func runReplicas(ctx context.Context, base *node.Base, options Options) error {
 		gateways: newGatewayReports(), requestReports: make(chan receivedReport),
 	}
 	n.admin = admin.NewServer(base.Router, base.Credentials, n.gateways.probeGateways, base.Logger)
-	n.witnesses = newStorageWitnesses(base, func(groupID uint32, position *wire.CommitPosition) bool {
-		return n.index.VerifyCommit(groupID, position)
-	})
 	server, err := base.Listen()
 	if err != nil {
 		return err
@@ -122,7 +118,7 @@ func runReplicas(ctx context.Context, base *node.Base, options Options) error {
 		return err
 	}
 	err = n.serve(ctx, server)
-	n.index.Close()
+	n.Index.Close()
 	closeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	return errors.Join(err, n.host.Close(closeCtx))
@@ -150,17 +146,33 @@ func (n *controlNode) openReplicas() (err error) {
 		return err
 	}
 	n.Incarnations.NotifyReplaced(n.host.ForgetReports)
-	n.index = index.NewService(index.Options{
-		Host: n.host, Maps: n.Maps, Verifier: receipt.NewVerifier(n.Credentials.ListReceiptKeys()...),
-		Logger: n.Logger, Registerer: n.Registry, CacheBytes: cacheBytes / 3,
-		IsHistoryVerified: n.isHistoryVerified.Load, RecordCommit: n.witnesses.recordCommit, FetchPeerHeads: n.fetchPeerHeads,
-		// Scans have a share of their own, so that compactions cannot starve a repair.
-		Throttle: pace.NewThrottle(runtime.GOMAXPROCS(0)),
-		SendWarmHeads: func(nodeID uint32, request *wire.LookupRequest) {
-			_ = wire.WarmHeads.Send(n.Client, n.Maps.Get().GetTarget(nodeID), request) // A loss only leaves a cache colder.
-		},
-	})
+	n.Core = NewCore(n.buildCoreConfig(cacheBytes / 3))
 	return nil
+}
+
+func (n *controlNode) buildCoreConfig(cacheBytes int64) CoreConfig {
+	return CoreConfig{
+		Witness: witness.Options{
+			NodeID: n.Identity.NodeID, Incarnation: n.Incarnation, Maps: n.Maps, Client: n.Client, Problems: n.Router.Problems,
+			Runtime: pace.SystemRuntime{}, Go: func(task func()) { go task() }, DrawIndex: rand.IntN,
+			FetchMap: func(ctx context.Context, nodeID uint32) (*wire.WatchMapResponse, error) {
+				return n.Router.FetchMap(ctx, n.Maps.Get().GetTarget(nodeID), 0)
+			},
+		},
+		Index: index.Options{
+			Host: n.host, Verifier: receipt.NewVerifier(n.Credentials.ListReceiptKeys()...),
+			Logger: n.Logger, Registerer: n.Registry, CacheBytes: cacheBytes,
+			// Scans have a share of their own, so that compactions cannot starve a repair.
+			Throttle: pace.NewThrottle(runtime.GOMAXPROCS(0)),
+			SendWarmHeads: func(nodeID uint32, request *wire.LookupRequest) {
+				_ = wire.WarmHeads.Send(n.Client, n.Maps.Get().GetTarget(nodeID), request) // A loss only leaves a cache colder.
+			},
+		},
+		ReadStoredHeads: func(nodeIDs []uint32, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+			response, _, err := routing.CallAny(context.Background(), n.Client, n.Maps.Get(), nodeIDs, wire.ReadStoredHeads, request, readBarrierTimeout)
+			return response, err
+		},
+	}
 }
 
 func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
@@ -170,18 +182,16 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 	}
 	n.Registry.MustRegister(clusterCollector{n})
 	n.registerMethods(server)
-	n.servingSince = time.Now()
 	server.Serve()
 	n.Logger.Info("control node started", "address", n.AdvertiseAddress, "replica_count", len(n.host.ListReplicas()))
 
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	for _, task := range []func(context.Context){n.replicas.run, n.leadWhenElected, n.keepMapSaved, n.sendHeartbeats, n.followTenants, n.confirmTenants, n.verifyHistory} {
+	for _, task := range append(n.ListTasks(), n.replicas.run, n.leadWhenElected, n.keepMapSaved, n.sendHeartbeats, n.followTenants, n.confirmTenants) {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Go(func() { n.monitorIntegrity(ctx) })
 	tasks.Go(func() { n.checkStorageNodes(ctx) })
-	tasks.Go(func() { n.followWitnesses(ctx) })
 	tasks.Go(func() { n.Maps.Follow(ctx, n.raiseFormatVersion) })
 	tasks.Go(func() { n.announceGenerations(ctx) })
 	tasks.Go(func() { n.commitRequestReports(ctx) })
@@ -211,7 +221,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 		return ""
 	})
 	rpctransport.Register(server, n.host)
-	n.index.Register(server)
+	n.Index.Register(server)
 	wire.WatchMap.Handle(server, n.watchMap)
 	wire.ListHoldings.Handle(server, n.listHoldings)
 	wire.ConfirmPurge.Handle(server, n.confirmPurge)
@@ -223,6 +233,8 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.RecordLoss.Handle(server, n.recordLoss)
 	wire.RequestScrub.Handle(server, n.requestScrub)
 	wire.ReportCommits.Handle(server, n.receiveCommits)
+	wire.ListCommits.Handle(server, n.listCommits)
+	wire.SkipWitnesses.Handle(server, n.skipWitnesses)
 	wire.SummarizeLog.Handle(server, n.summarizeLog)
 	wire.DeclareLost.Handle(server, n.declareLost)
 	wire.ListMemberships.Handle(server, n.listMemberships)

@@ -57,6 +57,7 @@ func (c *testCluster) startStorage(domain int) *node.Base {
 	base := c.startClient(fmt.Sprint("storage-", domain), credentials.RoleStorage, domain)
 	server, err := base.Listen()
 	require.NoError(c.t, err)
+	serveEmptyCommits(server, base)
 	server.Serve()
 	return c.registerStorage(base)
 }

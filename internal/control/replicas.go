@@ -28,10 +28,7 @@ type replicaSet struct {
 
 func newReplicaSet(n *controlNode) *replicaSet {
 	s := &replicaSet{node: n, statusChanged: node.NewSignal()}
-	s.Supervisor = supervisor.New(supervisor.Config{
-		NodeID: n.Identity.NodeID, Incarnation: n.Incarnation, Host: n.host, Maps: n.Maps, LacksFence: n.index.LacksFence,
-		RefreshMap: s.refreshMap, StartReplica: s.startReplica, StopGroup: s.stopGroup, Logger: n.Logger,
-	})
+	s.Supervisor = n.NewSupervisor(ReplicaHooks{RefreshMap: s.refreshMap, StartReplica: s.startReplica, StopGroup: s.stopGroup}, n.Logger)
 	return s
 }
 
@@ -72,13 +69,13 @@ func (s *replicaSet) startReplica(options consensus.ReplicaOptions) (*consensus.
 	if options.GroupID == clustermap.RootGroupID {
 		return s.node.startRootReplica(options)
 	}
-	return s.node.index.StartReplica(options)
+	return s.node.Index.StartReplica(options)
 }
 
 func (s *replicaSet) stopGroup(groupID uint32) {
 	if groupID == clustermap.RootGroupID {
 		s.node.setRootReplica(nil)
 	} else {
-		s.node.index.StopGroup(groupID)
+		s.node.Index.StopGroup(groupID)
 	}
 }

@@ -4,16 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/release"
@@ -120,12 +119,49 @@ func TestLaterGenerationIsAnnouncedToSilentStorageNodesAndToGateways(t *testing.
 	require.NotZero(t, wire.GetGeneration(response.Epoch))
 }
 
-func TestWitnessesThatAreNotUpAreAwaited(t *testing.T) {
-	maps := clustermap.NewHolder()
-	maps.Publish(&clustermap.Map{
-		Epoch: 1, Settings: &wire.Settings{FeatureLevel: release.FeatureLevel2}, PlacementGroups: []*wire.PlacementGroup{{Members: []uint32{4, 5, 6}}},
+func serveEmptyCommits(server *rpc.Server, base *node.Base) {
+	wire.ListCommits.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.WitnessedCommits, error) {
+		return &wire.WitnessedCommits{Incarnation: base.Incarnation}, nil
 	})
-	witnesses := &storageWitnesses{Base: &node.Base{Maps: maps}, getReadDeadline: func() time.Time { return time.Now().Add(time.Hour) }}
-	witnesses.readPositions(t.Context(), []uint32{2}, nil)
-	require.True(t, witnesses.awaitsPositions())
+}
+
+func (c *testCluster) isVerified(member *testMember) bool {
+	target := c.gateway.Maps.Get().GetTarget(member.config.Credentials.Identity.NodeID)
+	response, _ := c.gateway.Router.FetchMap(c.newContext(), target, 0)
+	return response.GetIsHistoryVerified()
+}
+
+func (c *testCluster) waitUntilVerified() {
+	c.t.Helper()
+	for _, member := range c.members {
+		c.waitUntil(func() bool { return c.isVerified(member) })
+	}
+}
+
+func TestFullRestartWaitsForTwoWitnessesOrAnOperator(t *testing.T) {
+	c := startCluster(t, 3)
+	storageNodes := []*node.Base{c.startStorage(0), c.startStorage(1), c.startStorage(2)}
+	c.waitUntilVerified()
+	storageNodes[1].Close()
+	storageNodes[2].Close()
+	for _, member := range c.members { // Each running voter passes on what the witnesses said.
+		c.stop(member)
+		c.start(member)
+		c.waitUntilVerified()
+	}
+
+	c.stop(c.members...)
+	c.start(c.members...)
+	c.waitForStatus(func(status api.Status) bool {
+		problems := strings.Join(status.ListProblems(), "\n")
+		return strings.Contains(problems, "[storage-1 storage-2]") && strings.Contains(problems, "certkv group skip-witnesses")
+	})
+	require.False(t, slices.ContainsFunc(c.members, c.isVerified))
+	request := c.newRequest(http.MethodPost, "/groups/skip-witnesses", "")
+	c.requireResponse(http.StatusForbidden, request)
+	c.requireResponse(http.StatusNoContent, c.signRequest(request))
+	c.waitUntilVerified()
+	c.waitForStatus(func(status api.Status) bool {
+		return !strings.Contains(strings.Join(status.ListProblems(), "\n"), "skip-witnesses")
+	})
 }

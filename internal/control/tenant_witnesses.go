@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -13,11 +12,11 @@ import (
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
-// pointSaveTimeout lets a witness receive the map through its next heartbeat.
-const pointSaveTimeout = 2 * time.Second
-
-// historyConfirmationTimeout lets every node that is up send a heartbeat to a new leader.
-const historyConfirmationTimeout = 2 * routing.HeartbeatInterval
+const (
+	// historyConfirmationTimeout lets every node that is up send a heartbeat to a new leader.
+	historyConfirmationTimeout = 2 * routing.HeartbeatInterval
+	historyPollInterval        = 50 * time.Millisecond
+)
 
 // witnessedLeader is the leader of one request. It makes the loss of a change of tenants or tokens a mismatch of the
 // history: the change raises the epoch, which every storage node saves, and the witnesses do so before it is acknowledged.
@@ -58,7 +57,7 @@ func (l *leader) waitForConfirmation(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, historyConfirmationTimeout)
 	defer cancel()
 	for current := l.GetState().Map; current.AwaitsConfirmation() && current.CheckHistory() == nil; current = l.GetState().Map {
-		if !pace.Sleep(ctx, verificationRetryDelay) {
+		if !pace.Sleep(ctx, historyPollInterval) {
 			break
 		}
 	}
@@ -68,7 +67,7 @@ func (l *leader) waitForConfirmation(ctx context.Context) {
 // revocation. It is also false after a mismatch, with which the state machine refuses changes.
 func (l *leader) MayBeRestored() bool {
 	current := l.GetState().Map
-	return current.AwaitsConfirmation() && current.CheckHistory() == nil && !l.node.isHistoryVerified.Load()
+	return current.AwaitsConfirmation() && current.CheckHistory() == nil && !l.node.Verifier.IsVerified()
 }
 
 // WaitForWitnesses returns once a quorum has saved the proposed changes' epoch, or every witness has answered or timed out.
@@ -78,11 +77,7 @@ func (l *witnessedLeader) WaitForWitnesses() {
 		return
 	}
 	l.awaitsWitnesses = false
-	nodeIDs := listWitnesses(current, clustermap.RootGroupID)
-	results := make(chan error, len(nodeIDs))
-	for _, nodeID := range nodeIDs {
-		wire.SaveHistoryPoint.Start(l.node.Client, current.GetTarget(nodeID), &wire.MapEpoch{Epoch: current.Epoch}, nil, pointSaveTimeout,
-			func(_ *wire.Empty, err error) { results <- err })
-	}
-	waitForWitnessQuorum(results, len(nodeIDs))
+	saved := make(chan struct{})
+	l.node.recorder.SaveEpoch(current, func() { close(saved) })
+	<-saved
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/storage/historyfile"
 )
 
@@ -38,7 +39,7 @@ func TestStorageNodesSaveALaterEpochAfterEachTenantChange(t *testing.T) {
 				savedCount++
 			}
 		}
-		return savedCount >= witnessQuorum
+		return savedCount >= witness.Quorum
 	}
 	// A stall can outlast the wait for the witnesses, so the round is repeated. Other epochs cannot fall into each of its changes.
 	roundCount := 0
@@ -59,17 +60,18 @@ func TestTenantChangeIsAcknowledgedAfterSlowWitnessesAnswer(t *testing.T) {
 	c := startCluster(t, 3)
 	savedEpochs := make([]atomic.Uint64, 3)
 	for index := range savedEpochs {
-		witness := c.startClient(fmt.Sprint("storage-", index), credentials.RoleStorage, index)
-		server, err := witness.Listen()
+		base := c.startClient(fmt.Sprint("storage-", index), credentials.RoleStorage, index)
+		server, err := base.Listen()
 		require.NoError(t, err)
 		wire.SaveHistoryPoint.Handle(server, func(_ context.Context, _ *rpc.Incoming, request *wire.MapEpoch) (*wire.Empty, error) {
 			time.Sleep(200 * time.Millisecond)
 			savedEpochs[index].Store(request.Epoch)
 			return &wire.Empty{}, nil
 		})
+		serveEmptyCommits(server, base)
 		server.Serve()
-		witness.Go(func(ctx context.Context) {
-			witness.Router.KeepRegistered(ctx, witness.NewRegistration(1<<30), func(request *wire.HeartbeatRequest) func() {
+		base.Go(func(ctx context.Context) {
+			base.Router.KeepRegistered(ctx, base.NewRegistration(1<<30), func(request *wire.HeartbeatRequest) func() {
 				request.Storage = &wire.StorageStats{FreeBytes: 1 << 30}
 				return func() {}
 			})
@@ -86,18 +88,13 @@ func TestTenantChangeIsAcknowledgedAfterSlowWitnessesAnswer(t *testing.T) {
 				savedCount++
 			}
 		}
-		return savedCount >= witnessQuorum
+		return savedCount >= witness.Quorum
 	})
 }
 
 // electLeaderWithoutStorageNodes leaves a verified root leader whose history is unconfirmed. It returns the stopped one.
 func (c *testCluster) electLeaderWithoutStorageNodes(storageNodes []*node.Base) *testMember {
-	for _, member := range c.members {
-		c.waitUntil(func() bool {
-			response, _ := c.gateway.Router.FetchMap(c.newContext(), c.gateway.Maps.Get().GetTarget(member.config.Credentials.Identity.NodeID), 0)
-			return response.GetIsHistoryVerified()
-		})
-	}
+	c.waitUntilVerified()
 	for _, base := range storageNodes {
 		base.Close()
 	}
@@ -169,7 +166,8 @@ func TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts(t *testing.
 		})
 	}
 
-	c.startStorage(3) // A new node suffices if all others are lost.
+	c.startStorage(3) // A new node suffices if all others are lost, once an operator has given up their evidence.
+	c.requireResponse(http.StatusNoContent, c.signRequest(c.newRequest(http.MethodPost, "/groups/skip-witnesses", "")))
 	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"tenant_retention": "1h"}`)
 	c.waitUntil(func() bool {
 		_, err := c.send(c.newRequest(http.MethodDelete, "/tokens/"+token.ID, ""))

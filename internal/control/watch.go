@@ -137,7 +137,7 @@ func (n *controlNode) watchMap(ctx context.Context, call *rpc.Incoming, request 
 		return nil, err
 	}
 	delta, err := n.encodeDelta(call.Peer, request)
-	return &wire.WatchMapResponse{Delta: delta, HasRootContact: n.hasRootContact(call.Peer), IsHistoryVerified: n.isHistoryVerified.Load()}, err
+	return &wire.WatchMapResponse{Delta: delta, HasRootContact: n.hasRootContact(call.Peer), IsHistoryVerified: n.Verifier.IsVerified()}, err
 }
 
 func (n *controlNode) watchTenants(ctx context.Context, call *rpc.Incoming, request *wire.WatchTenantsRequest) (*wire.WatchTenantsResponse, error) {

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/problem"
 	"github.com/corvane/certkv/internal/cluster/receipt"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index"
@@ -23,6 +25,7 @@ var (
 	watchMapMethod        = newBlockingMethod(serveWatchMap)
 	membershipsMethod     = newBlockingMethod(serveMemberships)
 	lookupMethod          = newIndexMethod((*index.Service).Lookup)
+	readStoredHeadsMethod = newIndexMethod((*index.Service).ReadStoredHeads)
 	getTermsMethod        = newIndexMethod((*index.Service).GetTerms)
 	listKeysMethod        = newIndexMethod((*index.Service).ListKeys)
 	listReferencesMethod  = newIndexMethod((*index.Service).ListReferences)
@@ -40,15 +43,15 @@ var (
 
 func newIndexMethod[Q message[Q], R message[R]](serve func(*index.Service, Q, func(R, error))) method[Q, R] {
 	return method[Q, R]{serve: func(server *process, _ *node, request Q, reply func(R, error)) {
-		serve(server.control.index, request, reply)
+		serve(server.control.core.Index, request, reply)
 	}}
 }
 
-// controlProcess connects the parts of a control node, as package control does.
+// controlProcess runs a control.Core. It implements rpc.Transport for the calls to witnesses.
 type controlProcess struct {
 	*process
 	host        *consensus.Host
-	index       *index.Service
+	core        *control.Core
 	supervisor  *supervisor.Supervisor
 	rootMachine *root.Machine
 	leader      *rootLeader // of the last term in which the node led the root group
@@ -58,7 +61,6 @@ type controlProcess struct {
 	changed     signal
 
 	admission
-	isHistoryVerified bool
 }
 
 func startControl(p *process) {
@@ -73,19 +75,15 @@ func startControl(p *process) {
 	var err error
 	c.host, err = consensus.Open(options)
 	requireNoError(err)
-	c.index = index.NewService(index.Options{
-		Host: c.host, Maps: p.maps, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: p.Runtime(p.node.machineID), Logger: p.logger, CoreCount: 1,
-		CacheBytes:        pickElement(p.world, []int64{1, 1, 256 << 10}), // The first caches no values.
-		IsHistoryVerified: func() bool { return c.isHistoryVerified },
-	})
-	c.supervisor = supervisor.New(supervisor.Config{
-		NodeID: p.node.id, Incarnation: p.incarnation, Host: c.host, Maps: p.maps,
-		RefreshMap: c.refreshMap, StartReplica: c.startReplica, StopGroup: c.index.StopGroup, Logger: p.logger,
-	})
+	c.core = control.NewCore(c.buildCoreConfig())
+	hooks := control.ReplicaHooks{RefreshMap: c.refreshMap, StartReplica: c.startReplica, StopGroup: c.core.Index.StopGroup}
+	c.supervisor = c.core.NewSupervisor(hooks, p.logger)
 	requireNoError(c.supervisor.StartStored())
 	p.startCoroutine(c.superviseGroups)
 	p.startCoroutine(c.keepMapSaved)
-	p.startCoroutine(c.verifyHistory)
+	for _, task := range c.core.ListTasks() {
+		p.startCoroutine(func() { task(context.Background()) })
+	}
 	p.startCoroutine(func() {
 		p.keepRegistered(func() *wire.HeartbeatRequest { return &wire.HeartbeatRequest{Control: c.stats} }, c.registry.RecordHeartbeat)
 	})
@@ -107,18 +105,33 @@ func (c *controlProcess) requireExplained(err error) {
 
 func (c *controlProcess) closeHost() {
 	c.requireExplained(c.host.Err())
-	c.index.Close()
+	c.core.Index.Close()
 	c.requireExplained(c.host.Close(newEndedContext()))
 }
 
-func (c *controlProcess) verifyHistory() {
-	for ; !c.isHistoryVerified; c.sleepFor(mapRetryDelay) {
-		if current := c.maps.Get(); current.IsTrusted() && current.Nodes[c.node.id].GetIncarnation() == c.incarnation {
-			c.isHistoryVerified = true
-		} else {
-			c.isHistoryVerified = c.fetchMap(pickElement(c.world, c.controlNodeIDs), 0).GetIsHistoryVerified()
+func (c *controlProcess) buildCoreConfig() control.CoreConfig {
+	return control.CoreConfig{
+		Witness: witness.Options{
+			NodeID: c.node.id, Incarnation: c.incarnation, Maps: c.maps, Client: rpc.NewClientWithTransport(c), Problems: &problem.Set{},
+			Runtime: c.process, Go: c.startCoroutine, DrawIndex: c.random.IntN,
+			FetchMap: func(_ context.Context, nodeID uint32) (*wire.WatchMapResponse, error) { return c.fetchMap(nodeID, 0) },
+		},
+		Index: index.Options{
+			Host: c.host, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: c.Runtime(c.node.machineID), Logger: c.logger, CoreCount: 1,
+			CacheBytes: pickElement(c.world, []int64{1, 1, 256 << 10}), // The first caches no values.
+		},
+		ReadStoredHeads: c.readStoredHeads,
+	}
+}
+
+func (c *controlProcess) readStoredHeads(nodeIDs []uint32, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+	for _, nodeID := range nodeIDs {
+		if response, err := readStoredHeadsMethod.call(c.process, nodeID, request, attemptTimeout); err == nil {
+			c.recordEvent("second voter read heads")
+			return response, nil
 		}
 	}
+	return nil, rpc.Errorf(rpc.CodeUnavailable, "none of the nodes %v answered", nodeIDs)
 }
 
 func (c *controlProcess) notifyChange() {
@@ -166,7 +179,7 @@ func (c *controlProcess) startReplica(options consensus.ReplicaOptions) (*consen
 		c.schedule(0, c.followLeadership)
 	}
 	if options.GroupID != clustermap.RootGroupID {
-		return c.index.StartReplica(options)
+		return c.core.Index.StartReplica(options)
 	}
 	c.rootMachine = root.NewMachine(func(state *root.State) {
 		c.observeRootState(state)
@@ -221,15 +234,15 @@ func serveWatchMap(server *process, _ *node, request *wire.WatchMapRequest) (*wi
 		server.waitForEpoch(request.KnownEpoch+1, time.Duration(request.WaitMs)*time.Millisecond)
 	}
 	delta, err := server.maps.Get().BuildDelta(request.KnownEpoch).MarshalVT()
-	return &wire.WatchMapResponse{Delta: delta, HasRootContact: hasRootContact(), IsHistoryVerified: server.control.isHistoryVerified}, err
+	return &wire.WatchMapResponse{Delta: delta, HasRootContact: hasRootContact(), IsHistoryVerified: server.control.core.Verifier.IsVerified()}, err
 }
 
 func serveExecute(server *process, _ *node, request *wire.ExecuteRequest, reply func(*wire.CommitResponse, error)) {
-	server.control.index.Execute(request, observeCommit(server, flattenRequest(request), reply))
+	server.control.core.Index.Execute(request, observeCommit(server, flattenRequest(request), reply))
 }
 
 func serveCommit(server *process, _ *node, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
-	server.control.index.Commit(request, observeCommit(server, request, reply))
+	server.control.core.Index.Commit(request, observeCommit(server, request, reply))
 }
 
 // flattenRequest returns the form in which the oracle reads the commands of every feature level.

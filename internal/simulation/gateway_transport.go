@@ -56,6 +56,8 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 		sendCommit(c, executeMethod, request.CloneVT(), flattenRequest(request.CloneVT()))
 	case *wire.GetGroupTimeRequest:
 		forwardCall(c, getGroupTimeMethod, request)
+	case *wire.ReportCommitsRequest:
+		forwardCall(c, reportCommitsMethod, request)
 	case *wire.StoreBodiesRequest:
 		c.sendStore(request, attachment)
 	case *wire.FetchBodiesRequest:
@@ -77,12 +79,7 @@ func forwardCall[Q message[Q], R interface {
 }
 
 func (c *gatewayCall) deliverResponse(response rpc.Encodable, attachment []byte, callErr error) {
-	var encoded []byte
-	if callErr == nil {
-		encoded = make([]byte, response.SizeVT())
-		_, err := response.MarshalToSizedBufferVT(encoded)
-		requireNoError(err)
-	}
+	encoded := encodeResponse(response, callErr)
 	c.deliverInput(func() { c.finishCall(encoded, attachment, callErr) })
 }
 

@@ -59,8 +59,9 @@ func (c *controlProcess) followLeadership() {
 	l := &rootLeader{controlProcess: c, replica: c.host.Replica(clustermap.RootGroupID), term: status.Term, cancel: cancel, branchID: c.random.Uint64()}
 	l.LeaderTerm = control.NewLeaderTerm(control.TermConfig{
 		Machine: c.rootMachine, Maps: c.maps, Groups: l, Runtime: c.process, Logger: c.logger,
-		Propose:        func(_ context.Context, commands ...*root.Command) error { return l.proposeCommands(commands...) },
-		WaitForBarrier: func(context.Context) error { return c.waitForRootBarrier() },
+		Propose:           func(_ context.Context, commands ...*root.Command) error { return l.proposeCommands(commands...) },
+		CanConfirmHistory: c.core.Verifier.CanConfirmHistory,
+		WaitForBarrier:    func(context.Context) error { return c.waitForRootBarrier() },
 		RaiseEpochFloor: func(ctx context.Context, request *wire.RaiseEpochFloorRequest, attemptTimeout time.Duration) error {
 			_, err := raiseEpochFloorMethod.callLeader(ctx, c.process, request.GroupId, request, attemptTimeout)
 			return err

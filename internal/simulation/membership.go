@@ -22,21 +22,20 @@ const (
 // followMap stays with a control node while that node hears from the root leader.
 func (p *process) followMap() {
 	for index := p.random.IntN(len(p.controlNodeIDs)); ; {
-		if !p.fetchMap(p.controlNodeIDs[index%len(p.controlNodeIDs)], mapPollWait).GetHasRootContact() {
+		if response, _ := p.fetchMap(p.controlNodeIDs[index%len(p.controlNodeIDs)], mapPollWait); !response.GetHasRootContact() {
 			index++
 			p.sleepFor(mapRetryDelay)
 		}
 	}
 }
 
-// fetchMap returns nil if the call fails.
-func (p *process) fetchMap(nodeID uint32, wait time.Duration) *wire.WatchMapResponse {
+func (p *process) fetchMap(nodeID uint32, wait time.Duration) (*wire.WatchMapResponse, error) {
 	current := p.maps.Get()
 	response, err := p.fetchDelta(nodeID, current.Epoch, wait)
 	if errors.Is(err, clustermap.ErrDiverged) && !current.IsTrusted() {
-		response, _ = p.fetchDelta(nodeID, 0, 0)
+		return p.fetchDelta(nodeID, 0, 0)
 	}
-	return response
+	return response, err
 }
 
 func (p *process) fetchDelta(nodeID uint32, knownEpoch uint64, wait time.Duration) (*wire.WatchMapResponse, error) {

@@ -6,9 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
 
@@ -51,8 +54,17 @@ func newBlockingMethod[Q message[Q], R message[R]](serve func(server *process, c
 	}}
 }
 
+// marshalInOrder sorts the maps of a message, which MarshalVT encodes in a random order.
+func marshalInOrder[M message[M]](traced M) ([]byte, error) {
+	switch withMaps := any(traced).(type) {
+	case *wire.WitnessedCommits, *wire.ReportCommitsRequest:
+		return proto.MarshalOptions{Deterministic: true}.Marshal(withMaps.(proto.Message))
+	}
+	return traced.MarshalVT()
+}
+
 func traceMessage[M message[M]](w *world, traced M) M {
-	encoded, err := traced.MarshalVT()
+	encoded, err := marshalInOrder(traced)
 	requireNoError(err)
 	_, _ = w.trace.Write(encoded)
 	return traced.CloneVT()
@@ -109,6 +121,17 @@ func (m method[Q, R]) call(caller *process, nodeID uint32, request Q, timeout ti
 		})
 	})
 	return response, err
+}
+
+// encodeResponse returns what an rpc.Transport delivers, which is nil after callErr.
+func encodeResponse(response rpc.Encodable, callErr error) []byte {
+	if callErr != nil {
+		return nil
+	}
+	encoded := make([]byte, response.SizeVT())
+	_, err := response.MarshalToSizedBufferVT(encoded)
+	requireNoError(err)
+	return encoded
 }
 
 // tryLeader makes one attempt at the presumed leader of a group.

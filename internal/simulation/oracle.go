@@ -175,13 +175,13 @@ func (w *world) observeHead(key []byte, head *wire.Head, put *operation) {
 	}
 }
 
-func (w *world) observeWitnesses(head *wire.Head, put *operation) {
+func (w *world) observeSigners(head *wire.Head, put *operation) {
 	domains := map[string]bool{}
 	for _, nodeID := range head.Witnesses {
 		domains[w.getNode(nodeID).domain] = true
 	}
 	if len(domains) < clustermap.MinDomainCount {
-		w.reportViolation(CertifiedHeads, "%s has witnesses %v in %d domains", put, head.Witnesses, len(domains))
+		w.reportViolation(CertifiedHeads, "%s has signers %v in %d domains", put, head.Witnesses, len(domains))
 	}
 }
 

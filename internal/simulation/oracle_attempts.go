@@ -31,7 +31,7 @@ func (g *gatewayProcess) observeList(request *wire.ListKeysRequest) {
 	g.observeLookup(&wire.LookupRequest{GroupId: request.GroupId, Keys: keys, CallerConfirmsTerm: request.ConfirmedTerm != 0})
 }
 
-// observeAttempt records the witnesses of a put that the gateway is about to send, and the value that a copy has read.
+// observeAttempt records the signers of a put that the gateway is about to send, and the value that a copy has read.
 func (g *gatewayProcess) observeAttempt(write *wire.Write) {
 	if len(write.Receipts) == 0 {
 		return
@@ -43,14 +43,14 @@ func (g *gatewayProcess) observeAttempt(write *wire.Write) {
 		read.callTime, read.sourceHash = put.callTime, put.hash
 		g.finishOperation(read, outcomeSucceeded)
 	}
-	var witnesses []witness
+	var signers []receiptSigner
 	for _, signed := range write.Receipts {
-		witnesses = append(witnesses, witness{signed.NodeId, write.Epoch, g.receiptTimes[string(signed.Signature)]})
+		signers = append(signers, receiptSigner{signed.NodeId, write.Epoch, g.receiptTimes[string(signed.Signature)]})
 	}
-	if put.unrefusedAttemptCount > 0 && !slices.Equal(witnesses, put.witnesses) {
-		witnesses = nil
+	if put.unrefusedAttemptCount > 0 && !slices.Equal(signers, put.signers) {
+		signers = nil
 	}
-	put.witnesses = witnesses
+	put.signers = signers
 	put.unrefusedAttemptCount++
 }
 

@@ -1,10 +1,15 @@
 package simulation
 
 import (
+	"maps"
+	"path"
+	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/storage/commitfile"
 )
 
 // backUpAndAdvance returns copies of the disks of nodes, after a later fence has reached every node as evidence against them.
@@ -56,6 +61,64 @@ func (w *world) runControlRollback() {
 	w.restartOnDisks(nodes, newest)
 	w.faults.hasLostHistory = false
 	w.checkConvergence()
+}
+
+// runShortRollback restores all control nodes to a time since which they may have committed only writes, so that no
+// fence or history point shows it. Either the gateways or the storage nodes keep their positions. In the latter case, all
+// but one storage node may be partitioned for a time. Any answer of a group that has lost a write breaks the history.
+func (w *world) runShortRollback() {
+	nodes, storageNodes := w.listNodes(wire.Role_ROLE_CONTROL), w.listNodes(wire.Role_ROLE_STORAGE)
+	var backups []disk
+	for _, n := range nodes {
+		backups = append(backups, n.disk.copyDisk(false))
+	}
+	w.runLoad(500 * time.Millisecond)
+	w.faults.hasLostHistory = true
+	if w.drawChance(0.3) {
+		w.erasePositions(storageNodes)
+	} else {
+		for _, n := range w.listNodes(wire.Role_ROLE_GATEWAY) {
+			w.interruptNode(n, 0)
+		}
+		if w.drawChance(0.6) {
+			w.recordEvent("fault: witnesses partitioned")
+			w.erasePositions(storageNodes[:1]) // One of three witnesses may miss any write.
+			w.faults.blockedLinks = map[link]bool{}
+			for _, storageNode := range storageNodes[1:] {
+				for _, n := range nodes {
+					w.faults.blockedLinks[link{storageNode.machineID, n.machineID}] = true
+				}
+			}
+		}
+	}
+	// If the root group has lost nothing, its fork extends the original, and the oracle follows it.
+	newestRoot, newestMaps := w.oracle.root, maps.Clone(w.oracle.maps)
+	newest := w.restartOnDisks(nodes, backups)
+	w.runLoad(20 * time.Second) // The root leader suspects the silent nodes in this time.
+	clear(w.faults.blockedLinks)
+	w.runLoad(3 * time.Second)
+	if !w.haveRootVotersEveryGroup() {
+		return // The root leader may have confirmed the restored history, which then contradicts the newest disks.
+	}
+	w.oracle.root, w.oracle.maps = newestRoot, newestMaps
+	w.restartOnDisks(nodes, newest)
+	w.faults.hasLostHistory = false
+	w.checkConvergence()
+}
+
+func (w *world) erasePositions(storageNodes []*node) {
+	for _, n := range storageNodes {
+		w.crashNode(n, false)
+		requireNoError(n.disk.files.Remove(path.Join(dataDirectory, commitfile.Name)))
+		w.startNode(n)
+	}
+}
+
+func (w *world) haveRootVotersEveryGroup() bool {
+	groups := w.oracle.root.Map.Groups
+	return !slices.ContainsFunc(root.ListReplicaNodes(groups[clustermap.RootGroupID].Voters), func(nodeID uint32) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(groups)), func(group *wire.Group) bool { return root.FindReplica(group.Voters, nodeID) == 0 })
+	})
 }
 
 // runOverlappingRollbacks starts all voters of a group but one on old disks. Four of five can elect a leader, and must

@@ -22,6 +22,7 @@ var scenarios = map[Scenario]func(*world){
 	"wrong-leader-writes":   (*world).runWrongLeaderWrites,
 	"unknown-command":       (*world).runUnknownCommand,
 	"control-rollback":      (*world).runControlRollback,
+	"short-rollback":        (*world).runShortRollback,
 	"overlapping-rollbacks": (*world).runOverlappingRollbacks,
 	"declare-lost":          (*world).runDeclareLost,
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage"
+	"github.com/corvane/certkv/internal/storage/commitfile"
 	"github.com/corvane/certkv/internal/storage/historyfile"
 	"github.com/corvane/certkv/internal/storage/reconcile"
 	"github.com/corvane/certkv/internal/storage/segment"
@@ -48,6 +49,7 @@ type storageProcess struct {
 	*process
 	store        *segment.Store
 	service      *storage.Service
+	commits      *commitfile.File
 	isServing    bool
 	passDue      signal
 	heartbeatDue signal
@@ -65,6 +67,8 @@ func startStorage(p *process) {
 		FS: s.wrapFiles(), Directory: dataDirectory, ClusterID: [16]byte{1}, NodeID: p.node.id, CapacityBytes: storageNodeBytes,
 		SegmentBytes: 8 << 10, LargeBodyBytes: 2 << 10, OnCorrupt: s.restoreCorruptCopy, Logger: p.logger,
 	})
+	requireNoError(err)
+	s.commits, err = commitfile.Open(p.node.disk.files, dataDirectory)
 	requireNoError(err)
 	p.observeRecovery(p.node, s.store.List(body.Prefix{}))
 	s.service = storage.NewService(storage.ServiceConfig{
@@ -135,6 +139,7 @@ func (s *storageProcess) runPasses() {
 
 func (s *storageProcess) runMaintenance() {
 	for ctx := context.Background(); s.Sleep(ctx, routing.HeartbeatInterval); {
+		requireNoError(s.commits.Sync())
 		if s.drawChance(0.05) {
 			s.requireExplained(s.store.Scrub(0, func(segment.ScrubResult) error { return nil }))
 		}

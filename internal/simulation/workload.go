@@ -81,12 +81,12 @@ type operation struct {
 	ttl        time.Duration
 	// arrivalTime is when the first attempt reached a control node.
 	arrivalTime time.Duration
-	// witnesses gave the receipts of the only attempt that can have committed. It is nil if there are several.
-	witnesses             []witness
+	// signers gave the receipts of the only attempt that can have committed. It is nil if there are several.
+	signers               []receiptSigner
 	unrefusedAttemptCount int
 }
 
-type witness struct {
+type receiptSigner struct {
 	nodeID      uint32
 	epoch       uint64
 	receiptTime time.Duration
@@ -253,8 +253,8 @@ func (w *world) recordRead(kind operationKind, key []byte, head *wire.Head, call
 	read := w.startOperation(kind, key)
 	if read.callTime = callTime; head != nil {
 		read.observedPut = w.findWriter(head)
-		if w.observeHead(key, head, read.observedPut); kind != kindList { // A list entry has no witnesses.
-			w.observeWitnesses(head, read.observedPut)
+		if w.observeHead(key, head, read.observedPut); kind != kindList { // A list entry has no signers.
+			w.observeSigners(head, read.observedPut)
 		}
 	}
 	w.finishOperation(read, outcomeSucceeded)

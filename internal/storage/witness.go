@@ -12,6 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/platform/fileutil"
 	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/commitfile"
@@ -43,21 +44,16 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 		if file == nil {
 			return nil, errNoCommitFile
 		}
-		if registered := p.Maps.Get().Nodes[call.Peer.NodeID].GetIncarnation(); request.Incarnation != registered {
-			return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has incarnation %x, but the map has %x", call.Peer.Name, request.Incarnation, registered)
+		if err := witness.CheckSender(p.Maps.Get(), call.Peer.NodeID, request); err != nil {
+			return nil, err
 		}
 		ctx, cancel := context.WithTimeout(ctx, commitSaveTimeout)
 		defer cancel()
 		defer syncSignal.Notify()
-		response := &wire.WitnessedCommits{Positions: map[uint32]*wire.CommitPosition{}}
-		for groupID, position := range request.Positions {
-			unverified, err := file.SavePosition(ctx, groupID, position, request.VerifiedPositions[groupID])
-			if p.store.RecordWriteResult(commitfile.Name, err); err != nil {
-				return nil, rpc.Errorf(rpc.CodeUnavailable, "save the position of group %d: %v", groupID, err)
-			}
-			if unverified != nil {
-				response.Positions[groupID] = unverified
-			}
+		response, err := witness.SavePositions(ctx, file, request)
+		p.store.RecordWriteResult(commitfile.Name, err)
+		if err != nil {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
 		}
 		return response, nil
 	})

@@ -168,6 +168,7 @@ func (c *specificationChecker) checkNodes() {
 	}, waitTimeout, pollInterval)
 	require.NoError(t, cluster.StopNodes(t.Context(), added.Name))
 	c.checkAdmin(200, "POST", "/groups/declare-lost", `{"nodes": ["`+added.Name+`"]}`)
+	c.checkAdmin(204, "POST", "/groups/skip-witnesses", "")
 	c.checkAdmin(200, "POST", "/groups/accept-rollback", `{"confirm": true}`)
 	c.checkAdmin(204, "DELETE", "/nodes/"+added.Name+"?force=true", "")
 	// Discovery reads the gateway's map, which follows the root group's with a delay.

@@ -40,6 +40,14 @@ var simulatedDefects = []struct {
 		substitution{"control/index/history.go", "&& !s.options.IsHistoryVerified() {", "&& false {"},
 	},
 	{
+		"no position is witnessed", "short-rollback", simulation.Linearizability,
+		substitution{"control/core.go", "c.Verifier.IsVerified, c.recorder.RecordCommit", "c.Verifier.IsVerified, nil"},
+	},
+	{
+		"silent witnesses time out", "short-rollback", simulation.Linearizability,
+		substitution{"cluster/witness/survey.go", "< voterDelay || !s.isComplete(current, groupID))", "< voterDelay)"},
+	},
+	{
 		"group with two histories continues", "overlapping-rollbacks", simulation.ControlHistory,
 		substitution{"control/consensus/protocol/node.go", "if n.contradictsCommittedLog(m) {", "if false {"},
 	},

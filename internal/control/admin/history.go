@@ -1,11 +1,15 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const rollbackWarning = "The control layer continues from its current state. The puts, deletes, tenants and tokens that it lacks are lost: " +
@@ -69,4 +73,24 @@ func acceptRollback(c *call) (int, any, error) {
 		}
 	}
 	return http.StatusOK, response, c.propose(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: loss}})
+}
+
+// skipWitnesses needs to reach one voter of each group, which passes it on. It records nothing, so the next restart waits again.
+func skipWitnesses(c *call) (int, any, error) {
+	if err := c.checkSignature(); err != nil {
+		return 0, nil, err
+	}
+	var reachedCount atomic.Int32
+	callNode := func(ctx context.Context, nodeID uint32) error {
+		_, err := wire.SkipWitnesses.Call(ctx, c.router.Client, c.state.Map.GetTarget(nodeID), &wire.Empty{})
+		if err == nil {
+			reachedCount.Add(1)
+		}
+		return err
+	}
+	err := pace.CallAll(c.Context(), pace.SystemRuntime{}, nodeProbeTimeout, c.listNodeIDs(wire.Role_ROLE_CONTROL), callNode)
+	if reachedCount.Load() == 0 {
+		return 0, nil, err
+	}
+	return http.StatusNoContent, nil, nil
 }

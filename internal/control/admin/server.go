@@ -92,6 +92,7 @@ func NewServer(router *routing.Router, nodeCredentials *credentials.Node, gatewa
 		"/groups/confirm-time":        {http.MethodPost: confirmTime},
 		declareLostPath:               {http.MethodPost: declareLost},
 		"/groups/accept-rollback":     {http.MethodPost: acceptRollback},
+		"/groups/skip-witnesses":      {http.MethodPost: withoutFields(skipWitnesses)},
 		"/ranges":                     {http.MethodGet: listRanges},
 		"/ranges/move":                {http.MethodPost: moveRange},
 		"/tenants":                    {http.MethodGet: listTenants, http.MethodPost: createTenant},

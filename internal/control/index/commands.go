@@ -3,6 +3,7 @@ package index
 import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/cluster/witness"
 )
 
 // RaiseEpochFloor serves wire.RaiseEpochFloor.
@@ -13,7 +14,7 @@ func (s *Service) RaiseEpochFloor(request *wire.RaiseEpochFloorRequest, reply fu
 	}
 	g, _, err := s.getLedGroupUnchecked(request.GroupId)
 	if err == nil {
-		err = g.checkEvidence(commitEvidence{request.RequiredFloor, g.witnessed.listUnverified()})
+		err = g.checkEvidence(witness.Evidence{Floor: request.RequiredFloor, Positions: g.ledger.ListUnverified()})
 	}
 	if err != nil {
 		reply(nil, err)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -37,12 +38,12 @@ type group struct {
 	clock      *groupClock
 	load       loadSampler
 	sample     keySample
-	witnessed  *witnessedCommits
+	ledger     *witness.Ledger
 }
 
 func newGroup(service *Service, id uint32) *group {
 	g := &group{id: id, service: service, machine: state.NewMachine(service.options.CacheBytes, service.metrics.applyReads)}
-	g.witnessed, g.clock = newWitnessedCommits(), newGroupClock(g)
+	g.ledger, g.clock = witness.NewLedger(), newGroupClock(g)
 	g.committer, g.maintainer = newCommitter(g), newMaintainer(g)
 	return g
 }

@@ -46,35 +46,6 @@ func (s *Service) checkVerification() error {
 	return nil
 }
 
-// commitEvidence is what other nodes know that a group has committed.
-type commitEvidence struct {
-	floor     uint64
-	positions []*wire.CommitPosition
-}
-
-func (g *group) getEvidence() commitEvidence {
-	return commitEvidence{g.service.options.Maps.Get().GetRequiredFloor(g.id), g.witnessed.listUnverified()}
-}
-
-func (g *group) checkEvidence(evidence commitEvidence) error {
-	return cmp.Or(g.checkFloor(evidence.floor), g.checkCommits(evidence.positions))
-}
-
-// checkFloor fails unless the replica has applied requiredFloor, which the group is known to have committed. Each fence
-// makes this check for its predecessor, so a group that has lost entries on all voters never reaches a later floor.
-func (g *group) checkFloor(requiredFloor uint64) error {
-	if floor := g.machine.GetSummary().EpochFloor; floor < requiredFloor {
-		return rpc.Errorf(rpc.CodeUnavailable, "group %d has epoch floor %d, but has committed %d", g.id, floor, requiredFloor)
-	}
-	return nil
-}
-
-// LacksFence reports whether the local replica of an index group lacks a fence or a witnessed entry that the group has committed.
-func (s *Service) LacksFence(groupID uint32) bool {
-	g := s.getGroup(groupID)
-	return g != nil && g.checkEvidence(g.getEvidence()) != nil
-}
-
 // checkOwnership fails between an accepted rollback and its route repair. The group may have lost the release of a span,
 // and the repair would discard the writes that it acknowledged there.
 func (g *group) checkOwnership() error {
@@ -87,16 +58,6 @@ func (g *group) checkOwnership() error {
 		return rpc.Errorf(rpc.CodeUnavailable, "group %d waits for a route repair", g.id)
 	}
 	return nil
-}
-
-// detectRollback reports whether the group has lost committed entries. The barrier excludes a deposed leader, which is only behind.
-func (g *group) detectRollback(done func(isRolledBack bool, err error)) {
-	evidence := g.getEvidence()
-	if g.checkEvidence(evidence) == nil {
-		done(false, nil)
-		return
-	}
-	g.replica.ReadBarrier(func(err error) { done(g.checkEvidence(evidence) != nil, classifyError(err)) })
 }
 
 // GetAppliedUnixMs returns the voters' wall clock at the last entry that the local replica of an index group has applied, or 0.

@@ -1,90 +1,55 @@
 package index
 
 import (
-	"maps"
-	"slices"
-	"sync"
-
 	"github.com/corvane/certkv/internal/cluster/release"
-	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/cluster/witness"
 )
 
-// witnessedCommits holds, by term, the highest position that a witness has reported. Unlike a fence, it reveals a
-// rollback that loses a single write.
-type witnessedCommits struct {
-	mutex           sync.Mutex
-	unverified      map[uint64]*wire.CommitPosition
-	verifiedIndexes map[uint64]uint64
-}
-
-func newWitnessedCommits() *witnessedCommits {
-	return &witnessedCommits{unverified: map[uint64]*wire.CommitPosition{}, verifiedIndexes: map[uint64]uint64{}}
-}
-
-// RecordWitnessedCommit makes the local replica of a group refuse requests while it lacks position, which may be nil.
-func (s *Service) RecordWitnessedCommit(groupID uint32, position *wire.CommitPosition) {
-	g := s.getGroup(groupID)
-	if g == nil || position == nil {
-		return
-	}
-	w := g.witnessed
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if position.Index > max(w.verifiedIndexes[position.Term], w.unverified[position.Term].GetIndex()) {
-		w.unverified[position.Term] = position
-	}
-}
-
-// VerifyCommit is RecordWitnessedCommit, and reports whether the local replica has position or need not have it.
-func (s *Service) VerifyCommit(groupID uint32, position *wire.CommitPosition) bool {
-	s.RecordWitnessedCommit(groupID, position)
-	g := s.getGroup(groupID)
-	return g != nil && g.checkCommits([]*wire.CommitPosition{position}) == nil
-}
-
-// LacksWitnessedCommit reports whether the local replica of a group lacks an entry that a witness has reported.
-func (s *Service) LacksWitnessedCommit(groupID uint32) bool {
-	g := s.getGroup(groupID)
-	return g != nil && g.checkCommits(g.witnessed.listUnverified()) != nil
-}
-
-func (w *witnessedCommits) listUnverified() []*wire.CommitPosition {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if len(w.unverified) == 0 {
-		return nil
-	}
-	return slices.Collect(maps.Values(w.unverified))
-}
-
-func (w *witnessedCommits) resolvePosition(position *wire.CommitPosition, isVerified bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.unverified[position.Term] == position {
-		delete(w.unverified, position.Term)
-	}
-	if isVerified {
-		w.verifiedIndexes[position.Term] = max(w.verifiedIndexes[position.Term], position.Index)
-	}
-}
-
-// checkCommits fails if the replica lacks one of positions, unless an operator has since accepted a loss.
-func (g *group) checkCommits(positions []*wire.CommitPosition) error {
-	for _, position := range positions {
-		isRequired := position.HistoryStartEpoch >= g.service.options.Maps.Get().Groups[g.id].GetHistoryStartEpoch()
-		if isRequired {
-			hasEntry, err := g.replica.HasEntry(position.Term, position.Index)
-			if err != nil {
-				return rpc.Errorf(rpc.CodeUnavailable, "read the term of entry %d of group %d: %v", position.Index, g.id, err)
-			}
-			if !hasEntry {
-				return rpc.Errorf(rpc.CodeUnavailable, "group %d lacks entry %d of term %d, which it has committed", g.id, position.Index, position.Term)
-			}
-		}
-		g.witnessed.resolvePosition(position, isRequired)
+// FindLedger returns the reported positions of the local replica of a group, or nil. The replica refuses requests while it lacks one.
+func (s *Service) FindLedger(groupID uint32) *witness.Ledger {
+	if g := s.getGroup(groupID); g != nil {
+		return g.ledger
 	}
 	return nil
+}
+
+// RecordWitnessedCommit adds position, which may be nil, to the ledger of a group.
+func (s *Service) RecordWitnessedCommit(groupID uint32, position *wire.CommitPosition) {
+	s.FindLedger(groupID).RecordPosition(position)
+}
+
+// HasCommits reports whether the node has a replica of the group that has positions, or need not have them.
+func (s *Service) HasCommits(groupID uint32, positions []*wire.CommitPosition) bool {
+	g := s.getGroup(groupID)
+	return g != nil && g.checkEvidence(witness.Evidence{Positions: positions}) == nil
+}
+
+// LacksFence reports whether the local replica of an index group lacks a fence or a witnessed entry that the group has committed.
+func (s *Service) LacksFence(groupID uint32) bool {
+	g := s.getGroup(groupID)
+	return g != nil && g.checkEvidence(g.getEvidence()) != nil
+}
+
+func (g *group) getEvidence() witness.Evidence {
+	return witness.Evidence{Floor: g.service.options.Maps.Get().GetRequiredFloor(g.id), Positions: g.ledger.ListUnverified()}
+}
+
+func (g *group) checkEvidence(evidence witness.Evidence) error {
+	return g.ledger.CheckEvidence(witness.Replica{
+		GroupID: g.id, EpochFloor: g.machine.GetSummary().EpochFloor, Log: g.replica,
+		HistoryStartEpoch: g.service.options.Maps.Get().Groups[g.id].GetHistoryStartEpoch(),
+	}, evidence)
+}
+
+// detectRollback reports whether the group has lost committed entries. The barrier excludes a deposed leader, which is only behind.
+func (g *group) detectRollback(done func(isRolledBack bool, err error)) {
+	evidence := g.getEvidence()
+	if g.checkEvidence(evidence) == nil {
+		done(false, nil)
+		return
+	}
+	g.replica.ReadBarrier(func(err error) { done(g.checkEvidence(evidence) != nil, classifyError(err)) })
 }
 
 // recordCommit calls done once the witnesses have the applied position.
@@ -109,6 +74,6 @@ func (g *group) getAppliedPosition() *wire.CommitPosition {
 		return nil
 	}
 	position := &wire.CommitPosition{Term: term, Index: index, HistoryStartEpoch: current.Groups[g.id].GetHistoryStartEpoch()}
-	g.witnessed.resolvePosition(position, true)
+	g.ledger.RecordApplied(position)
 	return position
 }

@@ -1,0 +1,135 @@
+package witness
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+const (
+	retryDelay = 50 * time.Millisecond
+	// gatewayTimeout is how long after its start a node waits for the first report of a gateway that is up in its map.
+	gatewayTimeout = time.Second
+	// catchUpTimeout is how long an index replica that has not caught up can delay the confirmation of the history.
+	catchUpTimeout = 3 * time.Second
+)
+
+// Verifier decides when a control node has the evidence against its own disk. It is safe for concurrent use.
+//
+// A node is verified, for the life of its process, once both of these hold:
+//
+//   - Storage nodes have confirmed a map in which the process is registered, or its map is as new as a verified peer's.
+//     The second lets a node restart while the root group has no majority.
+//   - It has the newest positions of each of its groups (see survey), and has given the gateways time to report theirs.
+type Verifier struct {
+	*survey
+	isVerified         atomic.Bool
+	reportedGatewayIDs sync.Map
+	getStartTime       func() time.Time // that of its first call
+}
+
+// NewVerifier returns the verifier of a process that has just started.
+func NewVerifier(options Options) *Verifier {
+	return &Verifier{survey: newSurvey(options), getStartTime: sync.OnceValue(options.Runtime.Now)}
+}
+
+// IsVerified reports whether the node may serve the groups that lack no recorded position.
+func (v *Verifier) IsVerified() bool { return v.isVerified.Load() }
+
+// RecordReport takes the positions of a gateway, by group id.
+func (v *Verifier) RecordReport(gatewayID uint32, positions map[uint32]*wire.CommitPosition) {
+	for groupID, position := range positions {
+		v.Replicas.FindLedger(groupID).RecordPosition(position)
+	}
+	v.reportedGatewayIDs.Store(gatewayID, true)
+}
+
+// SkipWitnesses ends the wait of an unverified node for silent witnesses. Their positions still count when they answer.
+func (v *Verifier) SkipWitnesses() {
+	if !v.IsVerified() {
+		v.isSkipped.Store(true)
+	}
+}
+
+// CanConfirmHistory is false after a restart of all control nodes, while they may be restored. Storage nodes that acted
+// on the restored root group would contradict the newest disks when those return.
+func (v *Verifier) CanConfirmHistory() bool {
+	mayBeRestored := func(groupID uint32) bool {
+		positions := v.Replicas.FindLedger(groupID).ListUnverified()
+		return len(positions) > 0 && (v.Replicas.IsCaughtUp(groupID) || v.getUptime() < catchUpTimeout) && !v.Replicas.HasCommits(groupID, positions...)
+	}
+	return v.IsVerified() || !v.awaitsEvidence() && !slices.ContainsFunc(v.Maps.Get().ListIndexGroups(), mayBeRestored)
+}
+
+// VerifyHistory returns once the node is verified, or ctx has ended.
+func (v *Verifier) VerifyHistory(ctx context.Context) {
+	v.getStartTime()
+	for !v.hasConfirmedMap() && !v.followVerifiedPeer(ctx) {
+		if !v.Runtime.Sleep(ctx, retryDelay) {
+			return
+		}
+	}
+	for v.awaitsEvidence() {
+		if !v.Runtime.Sleep(ctx, retryDelay) {
+			return
+		}
+	}
+	v.isVerified.Store(true)
+}
+
+// FollowWitnesses reads their positions until ctx ends. It continues on a verified node, because a witness may have been down.
+func (v *Verifier) FollowWitnesses(ctx context.Context) {
+	for delay := time.Duration(0); v.Runtime.Sleep(ctx, delay); {
+		v.requestPositions()
+		v.reportSilentWitnesses(!v.IsVerified() && v.getUptime() > problemDelay)
+		delay = pollInterval
+		if !v.IsVerified() && v.getUptime() < problemDelay {
+			delay = retryDelay
+		}
+	}
+}
+
+func (v *Verifier) getUptime() time.Duration { return v.Runtime.Now().Sub(v.getStartTime()) }
+
+func (v *Verifier) awaitsEvidence() bool { return v.awaitsPositions() || v.awaitsGateways() }
+
+// awaitsGateways reports whether a gateway may still present writes that the node lacked at its start.
+func (v *Verifier) awaitsGateways() bool {
+	current := v.Maps.Get()
+	for nodeID, node := range current.Nodes {
+		if _, hasReported := v.reportedGatewayIDs.Load(nodeID); !hasReported && node.Role == wire.Role_ROLE_GATEWAY && current.IsUp(nodeID) {
+			return v.getUptime() < gatewayTimeout
+		}
+	}
+	return false
+}
+
+func (v *Verifier) hasConfirmedMap() bool {
+	current := v.Maps.Get()
+	return current.IsTrusted() && v.isRegistered(current)
+}
+
+// followVerifiedPeer reports whether a random control node is verified, and this node's map is now at least as new as its.
+func (v *Verifier) followVerifiedPeer(ctx context.Context) bool {
+	peerIDs := v.listControlPeers(v.Maps.Get())
+	if len(peerIDs) == 0 {
+		return false
+	}
+	ctx, cancel := v.Runtime.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := v.FetchMap(ctx, peerIDs[v.DrawIndex(len(peerIDs))])
+	return err == nil && response.IsHistoryVerified
+}
+
+func (v *Verifier) listControlPeers(current *clustermap.Map) []uint32 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(current.Nodes)), func(nodeID uint32) bool {
+		node := current.Nodes[nodeID]
+		return node.Role != wire.Role_ROLE_CONTROL || node.State == wire.NodeState_NODE_STATE_REMOVED || nodeID == v.NodeID
+	})
+}
