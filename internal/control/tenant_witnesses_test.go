@@ -145,6 +145,12 @@ func TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts(t *testing.
 	}
 	c.requireResponse(http.StatusOK, c.signRequest(pause))
 	c.requireResponse(http.StatusNoContent, c.signRequest(maintenance))
+	const repetitionCount = 50 // Restarts and suspicions take fewer epochs.
+	previousEpoch := c.waitUntilHealthy().Epoch
+	for range repetitionCount {
+		c.requireResponse(http.StatusNoContent, c.signRequest(c.newRequest(http.MethodPost, "/allow-move", `{"all": true}`)))
+	}
+	require.Less(t, c.waitUntilHealthy().Epoch, previousEpoch+repetitionCount)
 	for _, request := range []*wire.AdminRequest{
 		c.newRequest(http.MethodDelete, "/tokens/"+token.ID, ""),
 		c.newRequest(http.MethodPatch, "/settings", `{"tenant_retention": "1h"}`),

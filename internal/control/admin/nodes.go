@@ -97,6 +97,13 @@ func allowMove(c *call) (int, any, error) {
 		return 0, nil, root.Refuse(root.ReasonConflict, "feature level is %d, at which a storage node with its current directory moves without permission",
 			c.state.Map.Settings.GetFeatureLevel())
 	}
+	if !c.canRevokeTokens() { // A repetition would take an epoch, and restored disks could overtake the newest ones.
+		isAllowed := func(nodeID uint32) bool { return c.state.Map.Nodes[nodeID].MoveAllowedUntilMs > c.state.Header.ClockMs }
+		nodeIDs = slices.DeleteFunc(nodeIDs, isAllowed)
+		if len(nodeIDs) == 0 {
+			return http.StatusNoContent, nil, nil
+		}
+	}
 	return c.updateNodes(&root.UpdateNodes{NodeIds: nodeIDs, AllowsMove: true})
 }
 

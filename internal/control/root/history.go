@@ -64,6 +64,7 @@ func (t *transaction) acceptLostEntries(loss *RecordLoss) {
 	}
 	if loss.IsRootLossAccepted {
 		t.restartHistory()
+		t.allowForgottenMoves()
 	}
 }
 

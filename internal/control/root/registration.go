@@ -52,9 +52,23 @@ func (t *transaction) mayBeCopy(current, request *wire.Node, directoryEpoch uint
 		return false
 	}
 	if t.HasFeatureLevel(release.FeatureLevel3) {
-		return current.Role == wire.Role_ROLE_STORAGE && len(t.Map.PlacementGroups) > 0
+		// A contradicted history acknowledges no put, and may lack earlier moves.
+		return current.Role == wire.Role_ROLE_STORAGE && len(t.Map.PlacementGroups) > 0 && t.Map.CheckHistory() == nil
 	}
 	return directoryEpoch != 0 && t.isOldDirectory(current, directoryEpoch)
+}
+
+func (t *transaction) allowMove(nodeID uint32) {
+	t.editNode(nodeID).MoveAllowedUntilMs = t.Header.ClockMs + movePeriod.Milliseconds()
+}
+
+// allowForgottenMoves lets the storage nodes that have moved in a lost history register where they run.
+func (t *transaction) allowForgottenMoves() {
+	for nodeID, node := range t.Map.Nodes {
+		if node.Role == wire.Role_ROLE_STORAGE && t.HasFeatureLevel(release.FeatureLevel3) {
+			t.allowMove(nodeID)
+		}
+	}
 }
 
 func (t *transaction) refuseMove(current, other *wire.Node) error {

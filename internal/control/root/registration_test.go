@@ -83,3 +83,19 @@ func TestStorageNodesMoveInOneDomainAtATimeUnlessAllowed(t *testing.T) {
 	require.NoError(t, registerNode(15, "moved", currentEpoch))
 	require.Error(t, registerNode(14, "copy", currentEpoch), "the permission has expired")
 }
+
+func TestMovesThatARestoredRootGroupLacksAreNotRefused(t *testing.T) {
+	f := newFixture(t)
+	f.branchID, f.featureLevel = 1, release.FeatureLevel3
+	registerMovedNodes := func(nodeIDs ...uint32) {
+		for _, nodeID := range nodeIDs {
+			registration := newRegistration(nodeID, 2)
+			registration.RegisterNode.Address = "moved"
+			f.apply(registration)
+		}
+	}
+	f.apply(&Command_CheckHistory{&CheckHistory{NodeId: 11, Point: &wire.HistoryPoint{Epoch: 1000, BranchId: 2}}})
+	registerMovedNodes(11, 12)
+	f.apply(&Command_RecordLoss{&RecordLoss{IsRootLossAccepted: true}})
+	registerMovedNodes(13, 14)
+}
