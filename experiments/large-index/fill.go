@@ -100,8 +100,8 @@ func fillNodes(dataDirectory, credentialsDirectory, mapPath string) {
 func (d *dataSet) storeBodies(nodeID uint32, store *segment.Store) {
 	var bodies []segment.Body
 	for number, hash := range d.hashes {
-		if slices.Contains(d.clusterMap.FindPlacementGroup(hash).Members, nodeID) {
-			bodies = append(bodies, segment.Body{Hash: hash, Data: makeBody(d.groupID, number)})
+		if slices.Contains(d.clusterMap.FindPlacementGroup(hash.GetDefaultStorageID()).Members, nodeID) {
+			bodies = append(bodies, segment.Body{StorageID: hash.GetDefaultStorageID(), Data: makeBody(d.groupID, number)})
 		}
 		if len(bodies) == 50_000 || number == len(d.hashes)-1 {
 			check(store.Put(bodies))

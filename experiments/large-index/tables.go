@@ -144,8 +144,8 @@ func (d *dataSet) writeHeads(partition int) {
 		if existing, isSameKey := d.findExisting(number); isSameKey {
 			return key, existing.value
 		}
-		witnesses := d.clusterMap.FindPlacementGroup(d.hashes[number]).Members[:clustermap.MinDomainCount]
-		head := &wire.Head{Version: uint64(number + 1), Hash: d.hashes[number][:], Size: bodySize, ContentType: "application/json", Witnesses: witnesses}
+		witnesses := d.clusterMap.FindPlacementGroup(d.hashes[number].GetDefaultStorageID()).Members[:body.Replication.DurableCount]
+		head := &wire.Head{Version: uint64(number + 1), Hash: d.hashes[number][:], Size: bodySize, ContentType: "application/json", ReceiptNodeIds: witnesses}
 		return key, must(head.MarshalVT())
 	})
 }
@@ -159,7 +159,7 @@ func (d *dataSet) writeReferences(partition int) {
 	}
 	slices.SortFunc(numbers, func(a, b int) int { return cmp.Or(bytes.Compare(d.hashes[a][:], d.hashes[b][:]), cmp.Compare(a, b)) })
 	d.writeTables(fmt.Sprint("references", partition), numbers, func(number int) (key, value []byte) {
-		return d.appendKey(store.AppendReferenceKey(nil, d.hashes[number][:], nil), number), binary.BigEndian.AppendUint32(nil, d.summarizeHead(number).Size)
+		return d.appendKey(store.AppendReferenceKey(nil, d.hashes[number].GetDefaultStorageID(), nil), number), binary.BigEndian.AppendUint32(nil, d.summarizeHead(number).Size)
 	})
 }
 

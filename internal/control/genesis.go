@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -88,16 +89,16 @@ func (o GenesisOptions) validate() error {
 		domains[member.Identity.Domain], nodeIDs[member.Identity.NodeID] = true, true
 	}
 	switch {
-	case len(domains) < clustermap.CopyCount:
-		return fmt.Errorf("the control nodes are in %d failure domains, expected at least %d", len(domains), clustermap.CopyCount)
+	case len(domains) < clustermap.MinControlDomainCount:
+		return fmt.Errorf("the control nodes are in %d failure domains, expected at least %d", len(domains), clustermap.MinControlDomainCount)
 	case o.AdminTokenHash == clustermap.TokenHash{}:
 		return fmt.Errorf("admin_token_hash is %x, expected the hash of a token", o.AdminTokenHash)
 	case o.IndexGroupCount < 1 || o.IndexGroupCount > root.MaxIndexGroups:
 		return fmt.Errorf("index_group_count is %d, expected 1 to %d", o.IndexGroupCount, root.MaxIndexGroups)
 	case o.PlacementGroupCount > root.MaxPlacementGroups || bits.OnesCount(uint(o.PlacementGroupCount)) != 1 || o.PlacementGroupCount < 0:
 		return fmt.Errorf("placement_group_count is %d, expected a power of 2 up to %d", o.PlacementGroupCount, root.MaxPlacementGroups)
-	case o.StorageNodeCount != 0 && o.StorageNodeCount < clustermap.CopyCount:
-		return fmt.Errorf("storage_node_count is %d, expected at least %d", o.StorageNodeCount, clustermap.CopyCount)
+	case o.StorageNodeCount != 0 && o.StorageNodeCount < body.Replication.MemberCount:
+		return fmt.Errorf("storage_node_count is %d, expected at least %d", o.StorageNodeCount, body.Replication.MemberCount)
 	case o.RepairDelay < time.Millisecond || o.ReconcileInterval < time.Millisecond:
 		return fmt.Errorf("repair_delay is %s and reconcile_interval is %s, expected at least 1ms each", o.RepairDelay, o.ReconcileInterval)
 	}

@@ -69,17 +69,17 @@ func (c *clientProcess) verifyCluster() error {
 }
 
 // readAllKeys returns the bodies that the keys reference.
-func (c *clientProcess) readAllKeys() (map[body.Hash]bool, error) {
-	referenced := map[body.Hash]bool{}
+func (c *clientProcess) readAllKeys() (map[body.StorageID]bool, error) {
+	referenced := map[body.StorageID]bool{}
 	for _, key := range c.history.keys {
 		switch head, err := c.executeGet(key, true); {
 		case err != nil:
 			return nil, fmt.Errorf("key %q is unavailable %s after the faults: %w", key, settleTime, err)
 		case head == nil:
-		case c.findWriter(head).ttl != 0 || head.ExpiresAtMs != 0 && c.findWriter(head).kind != kindRenewal:
+		case c.findWriter(head).ttl != 0 || head.ExpiresAtMs != 0 && c.findWriter(head).kind != kindExpiryUpdate:
 			return nil, fmt.Errorf("key %q has not expired: now_ms=%d, head %v", key, c.Now().UnixMilli(), head)
 		default:
-			referenced[body.Hash(head.Hash)] = true
+			referenced[head.GetBodyRef().StorageID] = true
 		}
 	}
 	for keys := range slices.Chunk(c.history.keys, keysPerTenant) {
@@ -135,7 +135,7 @@ func verifyReplica(replica *consensus.Replica, expectedID uint64, group *wire.Gr
 	return nil
 }
 
-func (w *world) verifyPlacement(referenced map[body.Hash]bool) (err error) {
+func (w *world) verifyPlacement(referenced map[body.StorageID]bool) (err error) {
 	state := w.oracle.root
 	for index, group := range state.Map.PlacementGroups {
 		if state.IsDegraded(index) || len(group.PreviousMembers) > 0 {
@@ -143,12 +143,12 @@ func (w *world) verifyPlacement(referenced map[body.Hash]bool) (err error) {
 		}
 	}
 	for _, n := range w.listNodes(wire.Role_ROLE_STORAGE) {
-		expected := slices.DeleteFunc(listSortedHashes(referenced), func(hash body.Hash) bool {
-			return !slices.Contains(state.Map.FindPlacementGroup(hash).Members, n.id)
+		expected := slices.DeleteFunc(listSortedIDs(referenced), func(id body.StorageID) bool {
+			return !slices.Contains(state.Map.FindPlacementGroup(id).Members, n.id)
 		})
 		store := n.process.storage.store
-		for _, hash := range expected {
-			_, failure := store.Verify(hash)
+		for _, id := range expected {
+			_, failure := store.Verify(id)
 			err = errors.Join(err, failure)
 		}
 		if stored := store.List(body.Prefix{}); !slices.Equal(stored, expected) {
@@ -159,15 +159,15 @@ func (w *world) verifyPlacement(referenced map[body.Hash]bool) (err error) {
 }
 
 // verifyIndexReplicas requires equal spans, references and keys on all replicas of each index group.
-func (c *clientProcess) verifyIndexReplicas(referenced map[body.Hash]bool) error {
+func (c *clientProcess) verifyIndexReplicas(referenced map[body.StorageID]bool) error {
 	var hashes [][]byte
-	for _, hash := range listSortedHashes(referenced) {
-		hashes = append(hashes, hash[:])
+	for _, id := range listSortedIDs(referenced) {
+		hashes = append(hashes, id[:])
 	}
 	for _, groupID := range c.oracle.root.Map.ListIndexGroups() {
 		list := &wire.ListReferencesRequest{GroupId: groupID, Prefixes: []uint32{body.Prefix{}.Encode()}}
 		if err := errors.Join(compareReplicas(c.process, groupID, listReferencesMethod, list),
-			compareReplicas(c.process, groupID, findKeysMethod, &wire.FindKeysRequest{GroupId: groupID, Hashes: hashes})); err != nil {
+			compareReplicas(c.process, groupID, findKeysMethod, &wire.FindKeysRequest{GroupId: groupID, StorageIds: hashes})); err != nil {
 			return err
 		}
 	}

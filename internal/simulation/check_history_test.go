@@ -34,7 +34,7 @@ func TestHistoryWithManyUnreadWritesIsDecided(t *testing.T) {
 	var builder historyBuilder
 	var puts []*operation
 	for index := range unreadWriteCount {
-		builder.addOperation([]operationKind{kindPut, kindPut, kindDelete, kindRenewal}[index%4], outcomeUnknown)
+		builder.addOperation([]operationKind{kindPut, kindPut, kindDelete, kindExpiryUpdate}[index%4], outcomeUnknown)
 		puts = append(puts, builder.addOperation(kindPut, outcomeSucceeded))
 		builder.addGet(puts[index])
 	}
@@ -68,7 +68,7 @@ func TestBoundsAgreeWithTheFullSearch(t *testing.T) {
 		states := []*operation{nil}
 		selectState := func() *operation { return states[max(0, len(states)-1-random.IntN(3))] }
 		for range 8 {
-			kind := []operationKind{kindPut, kindPut, kindDelete, kindRenewal, kindGet, kindGet}[random.IntN(6)]
+			kind := []operationKind{kindPut, kindPut, kindDelete, kindExpiryUpdate, kindGet, kindGet}[random.IntN(6)]
 			if kind == kindGet {
 				builder.addGet(selectState())
 				continue

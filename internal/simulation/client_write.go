@@ -66,7 +66,7 @@ func (c *clientProcess) attemptWrite(o *operation, options writepath.Options) ou
 		return outcomeSucceeded
 	case errors.Is(err, errNoResponse) || failure.Kind == apierror.KindOutcomeUnknown:
 		return outcomeUnknown
-	case failure.Kind == apierror.KindConditionFailed || o.kind == kindRenewal && errors.Is(err, apierror.ErrNotFound):
+	case failure.Kind == apierror.KindConditionFailed || o.kind == kindExpiryUpdate && errors.Is(err, apierror.ErrNotFound):
 		return outcomeConditionFailed
 	case failure.Kind == apierror.KindInvalid || failure.Kind == apierror.KindKeyReused:
 		c.reportViolation(NoInternalFailure, "%s was refused as invalid: %v", o, err)
@@ -84,8 +84,8 @@ func (o *operation) callGateway(request *gateway.Operation, key []byte, options 
 	switch {
 	case o.kind == kindDelete:
 		return nil, writer.Delete(key, options)
-	case o.kind == kindRenewal:
-		return writer.UpdateExpiry(key, writepath.Attributes{ExpiresAt: firstRenewalExpiry + int64(o.id)}, options)
+	case o.kind == kindExpiryUpdate:
+		return writer.UpdateExpiry(key, writepath.Attributes{ExpiresAt: firstUpdatedExpiry + int64(o.id)}, options)
 	case o.sourceKey != nil:
 		return writer.Copy(key, writepath.CopySource{Key: o.sourceKey[wire.TenantIDSize:]}, attributes, options)
 	case o.isByHash:

@@ -66,14 +66,14 @@ func (w *world) corruptCopy() {
 	if n.process == nil || len(n.copies) == 0 || !w.permitsDiskFault(n.domain) {
 		return
 	}
-	hash := pickElement(w, listSortedHashes(n.copies))
-	value, err := n.process.storage.store.Read(hash)
+	id := pickElement(w, listSortedIDs(n.copies))
+	value, err := n.process.storage.store.Read(id)
 	if err != nil {
 		return // The copy was corrupt already.
 	}
-	w.recordEvent("fault: bit flip", "name", n.name, "hash", hash)
-	w.faults.faultyDisks, n.corruptCopies[hash] = append(w.faults.faultyDisks, n), true
-	w.recordRemoval(hash, removal{node: n})
+	w.recordEvent("fault: bit flip", "name", n.name, "hash", id)
+	w.faults.faultyDisks, n.corruptCopies[id] = append(w.faults.faultyDisks, n), true
+	w.recordRemoval(id, removal{node: n})
 	names, err := n.disk.files.List(dataDirectory)
 	requireNoError(err)
 	offset := w.random.IntN(len(value))
@@ -84,18 +84,18 @@ func (w *world) corruptCopy() {
 
 // isCorruptOnDisk reports whether a bit of the node's copy was flipped and no file has the intact bytes. It
 // reads the files, because an append rewrites the last block of a segment, which can undo a flip.
-func (w *world) isCorruptOnDisk(n *node, hash body.Hash) bool {
-	return n.corruptCopies[hash] && !w.isOnDisk(n, hash)
+func (w *world) isCorruptOnDisk(n *node, id body.StorageID) bool {
+	return n.corruptCopies[id] && !w.isOnDisk(n, id)
 }
 
-func (w *world) isOnDisk(n *node, hash body.Hash) bool {
+func (w *world) isOnDisk(n *node, id body.StorageID) bool {
 	names, err := n.disk.files.List(dataDirectory)
 	requireNoError(err)
-	return w.isInFiles(n, hash, names)
+	return w.isInFiles(n, id, names)
 }
 
-func (w *world) isInFiles(n *node, hash body.Hash, names []string) bool {
-	value := w.history.operations[slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.hash == hash })].value
+func (w *world) isInFiles(n *node, id body.StorageID, names []string) bool {
+	value := w.history.operations[slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.getBodyRef().StorageID == id })].value
 	return slices.ContainsFunc(names, func(name string) bool {
 		file, err := n.disk.files.Open(n.disk.files.PathJoin(dataDirectory, name))
 		requireNoError(err)

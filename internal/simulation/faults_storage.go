@@ -43,9 +43,9 @@ func (w *world) failReads() {
 			if w.drawChance(0.5) {
 				return // The check would mark the copies readable, which is the node's own job.
 			}
-			for _, hash := range listSortedHashes(n.copies) {
-				if _, err := s.store.Verify(hash); errors.Is(err, segment.ErrNotFound) {
-					w.reportViolation(SafeDeletion, "%s dropped its intact copy of body %s after a read error", n.name, hash)
+			for _, id := range listSortedIDs(n.copies) {
+				if _, err := s.store.Verify(id); errors.Is(err, segment.ErrNotFound) {
+					w.reportViolation(SafeDeletion, "%s dropped its intact copy of body %s after a read error", n.name, id)
 				}
 			}
 		})
@@ -65,19 +65,19 @@ func (w *world) removeDataFiles() {
 	requireNoError(err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if w.drawChance(removalRate) {
-			for hash := range n.copies {
-				if w.isInFiles(n, hash, []string{name}) {
-					n.process.storage.removalTimes[hash] = n.process.Now()
+			for id := range n.copies {
+				if w.isInFiles(n, id, []string{name}) {
+					n.process.storage.removalTimes[id] = n.process.Now()
 				}
 			}
 			requireNoError(files.Remove(files.PathJoin(dataDirectory, name)))
 		}
 	}
 	requireNoError(wal.SyncDirectory(files, dataDirectory))
-	for _, hash := range listSortedHashes(n.copies) {
-		if !w.isOnDisk(n, hash) {
-			n.corruptCopies[hash] = true
-			w.recordRemoval(hash, removal{node: n})
+	for _, id := range listSortedIDs(n.copies) {
+		if !w.isOnDisk(n, id) {
+			n.corruptCopies[id] = true
+			w.recordRemoval(id, removal{node: n})
 		}
 	}
 }

@@ -25,7 +25,7 @@ type oracle struct {
 	maps     map[uint64]*clustermap.Map
 	leaders  map[groupTerm]uint64
 	statuses map[string]wire.WriteStatus // by request id
-	removals map[body.Hash][]removal
+	removals map[body.StorageID][]removal
 	// appliedIndexes has the highest index that any replica of each group has applied.
 	appliedIndexes map[uint32]uint64
 	// laggingLookupTimes has the last time at which each gateway looked up each key without a barrier while a leader lagged.
@@ -51,7 +51,7 @@ type removal struct {
 func newOracle() oracle {
 	return oracle{
 		root.NewState(), map[uint64]*clustermap.Map{}, map[groupTerm]uint64{}, map[string]wire.WriteStatus{},
-		map[body.Hash][]removal{}, map[uint32]uint64{}, map[gatewayKey]time.Duration{},
+		map[body.StorageID][]removal{}, map[uint32]uint64{}, map[gatewayKey]time.Duration{},
 	}
 }
 
@@ -123,7 +123,7 @@ func (w *world) observeRootEntry(entry *root.Entry, data []byte) {
 		w.recordEvent("command "+string(reflected.WhichOneof(reflected.Descriptor().Oneofs().Get(0)).Name()), "command", command)
 	}
 	current := w.oracle.root.Map
-	recordCount := len(w.nodes) + len(current.Routes) + clustermap.CopyCount*max(len(current.PlacementGroups), int(w.oracle.root.Header.FirstPlacementGroupCount))
+	recordCount := len(w.nodes) + len(current.Routes) + body.Replication.MemberCount*max(len(current.PlacementGroups), int(w.oracle.root.Header.FirstPlacementGroupCount))
 	if len(data) > maxRootBytesPerRecord*recordCount {
 		w.reportViolation(BoundedRootWork, "root entry has %d bytes for a map of %d records: %v", len(data), recordCount, entry)
 	}
@@ -166,89 +166,89 @@ func (w *world) observeVersion(put *operation, version uint64, expiresAtMs int64
 
 func (w *world) observeHead(key []byte, head *wire.Head, put *operation) {
 	w.observeVersion(put, head.Version, head.ExpiresAtMs)
-	if put.kind == kindRenewal {
-		renewed := w.findPut(head.Metadata)
-		put.hash, put.size = renewed.hash, renewed.size
+	if put.kind == kindExpiryUpdate {
+		updated := w.findPut(head.Metadata)
+		put.hash, put.size = updated.hash, updated.size
 	}
-	if !bytes.Equal(key, put.key) || body.Hash(head.Hash) != put.hash || int(head.Size) != put.size {
+	if !bytes.Equal(key, put.key) || head.GetBodyRef() != put.getBodyRef() {
 		w.reportViolation(VerifiedBodies, "key %q has head %v, which does not match %s", key, head, put)
 	}
 }
 
 func (w *world) observeSigners(head *wire.Head, put *operation) {
 	domains := map[string]bool{}
-	for _, nodeID := range head.Witnesses {
+	for _, nodeID := range head.ReceiptNodeIds {
 		domains[w.getNode(nodeID).domain] = true
 	}
-	if len(domains) < clustermap.MinDomainCount {
-		w.reportViolation(CertifiedHeads, "%s has signers %v in %d domains", put, head.Witnesses, len(domains))
+	if !body.Replication.IsDurable(len(domains)) {
+		w.reportViolation(CertifiedHeads, "%s has signers %v in %d domains", put, head.ReceiptNodeIds, len(domains))
 	}
 }
 
 func (w *world) observeReceipt(n *node, item *wire.StoreItem, data []byte, wasCorrupt, wasRemovedDuringRequest bool) {
-	hash := body.Hash(item.Hash)
-	if item.IsRenewal && wasCorrupt {
-		w.reportViolation(CertifiedHeads, "%s renewed its receipt for a corrupt copy of body %s", n.name, hash)
+	id := body.StorageID(item.StorageId)
+	if item.IsReverification && wasCorrupt {
+		w.reportViolation(CertifiedHeads, "%s reverified a corrupt copy of body %s", n.name, id)
 	}
-	if !item.IsRenewal && body.Sum(data) != hash {
-		w.reportViolation(CertifiedHeads, "%s issued a receipt for bytes that do not match hash %s", n.name, hash)
+	if !item.IsReverification && body.Sum(data) != id.GetExpectedHash() {
+		w.reportViolation(CertifiedHeads, "%s issued a receipt for bytes that do not match hash %s", n.name, id)
 	}
 	// A slow request may lose its copy once a fence has passed its epoch, because its receipt is then void.
 	// A bit may also flip, or a file be removed, between the fsync and the reply.
-	isExplained := n.copies[hash] || n.corruptCopies[hash] || wasRemovedDuringRequest
-	if !isExplained && item.Epoch >= max(w.oracle.root.Map.EpochFloor, w.oracle.root.Map.FindPlacementGroup(hash).ChangedEpoch) {
-		w.reportViolation(CertifiedHeads, "%s issued a receipt for body %s in epoch %d without a durable copy", n.name, hash, item.Epoch)
+	isExplained := n.copies[id] || n.corruptCopies[id] || wasRemovedDuringRequest
+	if !isExplained && item.Epoch >= max(w.oracle.root.Map.EpochFloor, w.oracle.root.Map.FindPlacementGroup(id).ChangedEpoch) {
+		w.reportViolation(CertifiedHeads, "%s issued a receipt for body %s in epoch %d without a durable copy", n.name, id, item.Epoch)
 	}
 }
 
-func (w *world) observeFetch(n *node, hashes []byte, sizes []int32, data []byte) {
+func (w *world) observeFetch(n *node, ids []byte, sizes []int32, data []byte) {
 	for index, size := range sizes {
 		if size < 0 {
 			continue
 		}
-		if err := body.Verify(data[:size], body.Hash(hashes[index*body.HashSize:])); err != nil {
+		if err := body.Verify(data[:size], body.StorageID(ids[index*body.StorageIDSize:]).GetExpectedHash()); err != nil {
 			w.reportViolation(VerifiedBodies, "%s sent a wrong body: %v", n.name, err)
 		}
 		data = data[size:]
 	}
 }
 
-func (w *world) observeDeletion(n *node, hash body.Hash) {
-	if n.copies[hash] {
+func (w *world) observeDeletion(n *node, id body.StorageID) {
+	if n.copies[id] {
 		epoch := n.process.maps.Get().Epoch
-		w.recordEvent("copy deleted", "name", n.name, "hash", hash, "epoch", epoch)
-		w.recordRemoval(hash, removal{node: n, isDeletion: true, epoch: epoch})
+		w.recordEvent("copy deleted", "name", n.name, "hash", id, "epoch", epoch)
+		w.recordRemoval(id, removal{node: n, isDeletion: true, epoch: epoch})
 	}
 }
 
-func (w *world) recordRemoval(hash body.Hash, removed removal) {
-	delete(removed.node.copies, hash)
+func (w *world) recordRemoval(id body.StorageID, removed removal) {
+	delete(removed.node.copies, id)
 	domains := map[string]bool{}
 	for _, n := range w.nodes {
-		if n.copies[hash] {
+		if n.copies[id] {
 			domains[n.domain] = true
 		}
 	}
 	removed.time, removed.domainCount, removed.isDuringDiskFault = w.getElapsed(), len(domains), len(w.faults.faultyDisks) > 0
-	w.oracle.removals[hash] = append(w.oracle.removals[hash], removed)
+	w.oracle.removals[id] = append(w.oracle.removals[id], removed)
 }
 
 // observeRecovery compares the copies that a storage node found at its start with those that it had.
-func (w *world) observeRecovery(n *node, recovered []body.Hash) {
-	for _, hash := range listSortedHashes(n.copies) {
-		if slices.Contains(recovered, hash) {
+func (w *world) observeRecovery(n *node, recovered []body.StorageID) {
+	for _, id := range listSortedIDs(n.copies) {
+		if slices.Contains(recovered, id) {
 			continue
 		}
 		if !slices.Contains(w.faults.faultyDisks, n) {
-			w.reportViolation(CertifiedHeads, "%s lost its fsynced copy of body %s in a crash", n.name, hash)
+			w.reportViolation(CertifiedHeads, "%s lost its fsynced copy of body %s in a crash", n.name, id)
 		}
-		w.recordRemoval(hash, removal{node: n})
+		w.recordRemoval(id, removal{node: n})
 	}
-	for _, hash := range recovered {
-		n.copies[hash] = true
+	for _, id := range recovered {
+		n.copies[id] = true
 	}
 }
 
-func listSortedHashes(hashes map[body.Hash]bool) []body.Hash {
-	return slices.SortedFunc(maps.Keys(hashes), func(a, b body.Hash) int { return bytes.Compare(a[:], b[:]) })
+func listSortedIDs(ids map[body.StorageID]bool) []body.StorageID {
+	return slices.SortedFunc(maps.Keys(ids), func(a, b body.StorageID) int { return bytes.Compare(a[:], b[:]) })
 }

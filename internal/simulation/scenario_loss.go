@@ -45,8 +45,8 @@ func (w *world) runDeclareLost() {
 	}
 }
 
-func (w *world) listStoredBodies() map[body.Hash]bool {
-	stored := map[body.Hash]bool{}
+func (w *world) listStoredBodies() map[body.StorageID]bool {
+	stored := map[body.StorageID]bool{}
 	for _, n := range w.nodes {
 		maps.Copy(stored, n.copies)
 	}
@@ -79,7 +79,7 @@ func (w *world) declareLost(nodeIDs []uint32) bool {
 }
 
 // verifyRecovery takes the bodies that had a copy before the declaration.
-func (c *clientProcess) verifyRecovery(stored map[body.Hash]bool) error {
+func (c *clientProcess) verifyRecovery(stored map[body.StorageID]bool) error {
 	c.submitCommand(&root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{IsCollectionPaused: new(false)}}})
 	c.sleepFor(scenarioTimeout)
 	unowned, remaining := keyspan.Set(decodeMoveRecord(c.oracle.root).UnownedSpans), c.listStoredBodies()
@@ -91,7 +91,7 @@ func (c *clientProcess) verifyRecovery(stored map[body.Hash]bool) error {
 		if err != nil {
 			return fmt.Errorf("key %q is unavailable after the route repair: %w", key, err)
 		}
-		if head != nil && stored[body.Hash(head.Hash)] && !remaining[body.Hash(head.Hash)] {
+		if head != nil && stored[head.GetBodyRef().StorageID] && !remaining[head.GetBodyRef().StorageID] {
 			return fmt.Errorf("body %x of key %q was deleted after the declaration", head.Hash, key)
 		}
 		put := c.startPut(key, c.drawValue())

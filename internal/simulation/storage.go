@@ -56,11 +56,11 @@ type storageProcess struct {
 
 	isReadFailing, hasRemovedFiles bool
 	// removalTimes has when a fault last removed a file with each body.
-	removalTimes map[body.Hash]time.Time
+	removalTimes map[body.StorageID]time.Time
 }
 
 func startStorage(p *process) {
-	s := &storageProcess{process: p, removalTimes: map[body.Hash]time.Time{}}
+	s := &storageProcess{process: p, removalTimes: map[body.StorageID]time.Time{}}
 	p.storage = s
 	var err error
 	s.store, err = segment.Open(segment.Options{
@@ -86,13 +86,13 @@ func startStorage(p *process) {
 	})
 }
 
-func (s *storageProcess) restoreCorruptCopy(hash body.Hash) {
-	s.recordEvent("corrupt copy dropped", "name", s.node.name, "hash", hash)
+func (s *storageProcess) restoreCorruptCopy(id body.StorageID) {
+	s.recordEvent("corrupt copy dropped", "name", s.node.name, "hash", id)
 	if !s.isReadFailing {
-		delete(s.node.copies, hash)
+		delete(s.node.copies, id)
 	}
 	if s.service != nil {
-		s.service.Reconciler.QueueRestore(hash, maxBodyBytes)
+		s.service.Reconciler.QueueRestore(id, maxBodyBytes)
 	}
 }
 
@@ -206,7 +206,7 @@ func serveStore(server *process, _ *node, request attached[*wire.StoreBodiesRequ
 	}
 	startTime, wasCorrupt := server.Now(), make([]bool, len(items))
 	for index, item := range items {
-		wasCorrupt[index] = server.isCorruptOnDisk(server.node, body.Hash(item.Hash))
+		wasCorrupt[index] = server.isCorruptOnDisk(server.node, body.StorageID(item.StorageId))
 	}
 	uploads, err := server.storage.service.ReadUploads(request.message, bytes.NewReader(request.data))
 	if err != nil {
@@ -216,11 +216,11 @@ func serveStore(server *process, _ *node, request attached[*wire.StoreBodiesRequ
 	response := server.storage.service.StoreBodies(newEndedContext(), uploads)
 	for index, item := range items {
 		var value []byte
-		if !item.IsRenewal {
+		if !item.IsReverification {
 			value, data = data[:item.Size], data[item.Size:]
 		}
 		if response.Results[index].Status == wire.StoreStatus_STORE_STATUS_STORED {
-			server.observeReceipt(server.node, item, value, wasCorrupt[index], server.storage.removalTimes[body.Hash(item.Hash)].After(startTime))
+			server.observeReceipt(server.node, item, value, wasCorrupt[index], server.storage.removalTimes[body.StorageID(item.StorageId)].After(startTime))
 		}
 	}
 	return response, nil
@@ -233,7 +233,7 @@ func serveFetch(server *process, _ *node, request *wire.FetchBodiesRequest) (fet
 	response, attachments, err := server.storage.service.FetchBodies(context.Background(), request)
 	defer attachments.Release()
 	fetched = attached[*wire.FetchBodiesResponse]{response, slices.Concat(attachments.Bodies...)}
-	server.observeFetch(server.node, request.Hashes, response.GetSizes(), fetched.data)
+	server.observeFetch(server.node, request.StorageIds, response.GetSizes(), fetched.data)
 	return fetched, err
 }
 
@@ -262,25 +262,25 @@ func (s observedStore) observePut(put func([]segment.Body) error, bodies []segme
 		return err
 	}
 	for _, stored := range bodies {
-		if n := s.process.node; (n.corruptCopies[stored.Hash] || s.process.storage.hasRemovedFiles) && !s.process.isOnDisk(n, stored.Hash) {
-			s.process.reportViolation(CertifiedHeads, "%s has no intact copy of body %s after an upload", n.name, stored.Hash)
+		if n := s.process.node; (n.corruptCopies[stored.StorageID] || s.process.storage.hasRemovedFiles) && !s.process.isOnDisk(n, stored.StorageID) {
+			s.process.reportViolation(CertifiedHeads, "%s has no intact copy of body %s after an upload", n.name, stored.StorageID)
 		}
-		s.process.node.copies[stored.Hash] = true
-		delete(s.process.node.corruptCopies, stored.Hash)
+		s.process.node.copies[stored.StorageID] = true
+		delete(s.process.node.corruptCopies, stored.StorageID)
 	}
 	s.process.waitForDisk()
 	return nil
 }
 
-func (s observedStore) List(prefix body.Prefix) []body.Hash {
-	hashes := s.Store.List(prefix)
+func (s observedStore) List(prefix body.Prefix) []body.StorageID {
+	ids := s.Store.List(prefix)
 	s.process.waitForDisk()
-	return hashes
+	return ids
 }
 
-func (s observedStore) Delete(hashes []body.Hash) (deletedCount int, err error) {
-	for _, hash := range hashes {
-		s.process.observeDeletion(s.process.node, hash)
+func (s observedStore) Delete(ids []body.StorageID) (deletedCount int, err error) {
+	for _, id := range ids {
+		s.process.observeDeletion(s.process.node, id)
 	}
-	return s.Store.Delete(hashes)
+	return s.Store.Delete(ids)
 }

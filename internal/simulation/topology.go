@@ -38,9 +38,9 @@ type node struct {
 	// isRetired prevents further starts.
 	isRetired bool
 	// copies has the bodies that the disk of a storage node holds durably.
-	copies map[body.Hash]bool
+	copies map[body.StorageID]bool
 	// corruptCopies have a flipped bit or a removed file, and have not been written again.
-	corruptCopies map[body.Hash]bool
+	corruptCopies map[body.StorageID]bool
 }
 
 func (n *node) getAddress() string { return fmt.Sprintf("machine-%d", n.machineID) }
@@ -91,7 +91,7 @@ func (t *topology) addNodes(role wire.Role, name string, count int) {
 		id := uint32(len(t.nodes) + 1)
 		t.nodes = append(t.nodes, &node{
 			id: id, machineID: id, name: fmt.Sprintf("%s-%d", name, id), role: role, domain: t.domains[index%len(t.domains)], disk: newDisk(),
-			copies: map[body.Hash]bool{}, corruptCopies: map[body.Hash]bool{},
+			copies: map[body.StorageID]bool{}, corruptCopies: map[body.StorageID]bool{},
 		})
 	}
 }

@@ -21,20 +21,20 @@ const (
 	// Values repeat, so that puts meet copies that are shared, or are garbage that is about to be collected.
 	pooledValueCount = 24
 	maxTTL           = 6 * time.Second
-	// A renewal sets this expiry, in Unix seconds, plus its id. No clock of a run reaches it.
-	firstRenewalExpiry = 4_000_000_000
+	// An expiry update sets this expiry, in Unix seconds, plus its id. No clock of a run reaches it.
+	firstUpdatedExpiry = 4_000_000_000
 	never              = time.Duration(math.MaxInt64)
 )
 
 type operationKind string
 
 const (
-	kindPut        operationKind = "put"
-	kindDelete     operationKind = "delete"
-	kindRenewal    operationKind = "renewal"
-	kindCopySource operationKind = "copy source" // the read that a copy makes
-	kindGet        operationKind = "get"
-	kindList       operationKind = "list" // what one page says about one key
+	kindPut          operationKind = "put"
+	kindDelete       operationKind = "delete"
+	kindExpiryUpdate operationKind = "renewal"
+	kindCopySource   operationKind = "copy source" // the read that a copy makes
+	kindGet          operationKind = "get"
+	kindList         operationKind = "list" // what one page says about one key
 )
 
 type outcome string
@@ -71,7 +71,7 @@ type operation struct {
 	sourceKey []byte
 	isByHash  bool
 
-	// The remaining fields describe a put or renewal. Its version is 0 until a result or a read has shown it.
+	// The remaining fields describe a put or expiry update. Its version is 0 until a result or a read has shown it.
 	value   []byte
 	hash    body.Hash
 	size    int
@@ -97,7 +97,7 @@ func (o *operation) String() string {
 		return "absent"
 	}
 	text := fmt.Sprintf("%s #%d of key %q [%s, %s] %s", o.kind, o.id, o.key[wire.TenantIDSize:], o.callTime, o.returnTime, o.outcome)
-	if o.kind == kindPut || o.kind == kindRenewal {
+	if o.kind == kindPut || o.kind == kindExpiryUpdate {
 		text += fmt.Sprintf(" version=%d hash=%.8s", o.version, o.hash)
 	}
 	if o.observedPut != nil {
@@ -110,7 +110,9 @@ func (o *operation) isRead() bool {
 	return o.kind == kindGet || o.kind == kindList || o.kind == kindCopySource
 }
 
-// hasKnownValue is false for a copy until its commit is sent, and for a renewal until its head is read.
+func (o *operation) getBodyRef() body.Ref { return body.NewRef(o.hash, uint32(o.size)) }
+
+// hasKnownValue is false for a copy until its commit is sent, and for an expiry update until its head is read.
 func (o *operation) hasKnownValue() bool { return o.hash != body.Hash{} }
 
 // mayHaveEffect reports whether the operation is a write that succeeded or whose outcome is unknown.
@@ -192,7 +194,7 @@ func (w *world) drawWrite(key []byte) (o *operation) {
 	case choice < 18:
 		o = w.startOperation(kindDelete, key)
 	case choice < 25:
-		o = w.startOperation(kindRenewal, key)
+		o = w.startOperation(kindExpiryUpdate, key)
 	case choice < 32: // It has one attempt, because another could read a different value.
 		o = w.startOperation(kindPut, key)
 		o.sourceKey = pickElement(w, slices.DeleteFunc(slices.Clone(w.history.keys), func(other []byte) bool {
@@ -230,9 +232,9 @@ type headAttributes interface {
 	GetExpiresAtMs() int64
 }
 
-// findWriter returns the put or renewal that creates a head, or nil for a delete.
+// findWriter returns the put or expiry update that creates a head, or nil for a delete.
 func (w *world) findWriter(head headAttributes) *operation {
-	if id := head.GetExpiresAtMs()/1000 - firstRenewalExpiry; id >= 0 {
+	if id := head.GetExpiresAtMs()/1000 - firstUpdatedExpiry; id >= 0 {
 		return w.history.operations[id]
 	}
 	return w.findPut(head.GetMetadata())

@@ -19,7 +19,7 @@ const (
 
 // AsyncStore reads without blocking. *segment.Store implements it.
 type AsyncStore interface {
-	StartRead(hash body.Hash, done func(data, pooled []byte))
+	StartRead(id body.StorageID, done func(data, pooled []byte))
 }
 
 // asyncFetch is a request of StartFetch.
@@ -36,11 +36,11 @@ type asyncFetch struct {
 // StartFetch is FetchBodies for a gateway's request whose bodies are all small and present, and reports false for any
 // other. It never blocks, and calls reply once, possibly before it returns.
 func (s *Service) StartFetch(request *wire.FetchBodiesRequest, reply func(*wire.FetchBodiesResponse, Attachments)) bool {
-	hashes := request.Hashes
-	if s.config.AsyncStore == nil || request.IsRepair || len(hashes) == 0 || len(hashes)%body.HashSize != 0 || len(hashes) > maxAsyncBodyCount*body.HashSize {
+	ids := request.StorageIds
+	if s.config.AsyncStore == nil || request.IsRepair || len(ids) == 0 || len(ids)%body.StorageIDSize != 0 || len(ids) > maxAsyncBodyCount*body.StorageIDSize {
 		return false
 	}
-	sizes, bodyCount, byteCount := s.planResponse(hashes)
+	sizes, bodyCount, byteCount := s.planResponse(ids)
 	reservedBytes := max(byteCount, minAsyncReservedBytes)
 	if bodyCount < len(sizes) || byteCount > maxAsyncResponseBytes || !s.smallResponseMemory.TryAcquire(int64(reservedBytes)) {
 		return false
@@ -54,7 +54,7 @@ func (s *Service) StartFetch(request *wire.FetchBodiesRequest, reply func(*wire.
 			f.recordRead(index, data, nil)
 			continue
 		}
-		s.config.AsyncStore.StartRead(key.hash, func(data, pooled []byte) {
+		s.config.AsyncStore.StartRead(key.id, func(data, pooled []byte) {
 			s.cache.addBody(key, data)
 			f.recordRead(index, data, pooled)
 		})

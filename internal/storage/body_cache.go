@@ -11,18 +11,18 @@ import (
 // DefaultCacheBytes is the default of Options.CacheBytes.
 const DefaultCacheBytes = 1 << 30
 
-// bodyCache holds small bodies by tenant and hash. It replaces the page cache, whose hits would show a tenant that
+// bodyCache holds small bodies by tenant and storage id. It replaces the page cache, whose hits would show a tenant that
 // another uses the same bytes. See journal/page-cache.md.
 type bodyCache struct{ entries *chunkcache.Shared }
 
 // cacheKey names a body that is not cached if tenantID is 0.
 type cacheKey struct {
 	tenantID uint64
-	hash     body.Hash
+	id       body.StorageID
 }
 
 func getCacheKey(request *wire.FetchBodiesRequest, index int) cacheKey {
-	key := cacheKey{hash: body.Hash(request.Hashes[index*body.HashSize:])}
+	key := cacheKey{id: body.StorageID(request.StorageIds[index*body.StorageIDSize:])}
 	if index < len(request.CacheTenantIds) {
 		key.tenantID = request.CacheTenantIds[index]
 	}
@@ -30,7 +30,7 @@ func getCacheKey(request *wire.FetchBodiesRequest, index int) cacheKey {
 }
 
 func (k cacheKey) encodeTo(destination *[wire.ValueIDSize]byte) []byte {
-	return append(binary.BigEndian.AppendUint64(destination[:0], k.tenantID), k.hash[:]...)
+	return append(binary.BigEndian.AppendUint64(destination[:0], k.tenantID), k.id[:]...)
 }
 
 // getBody returns nil for a miss.

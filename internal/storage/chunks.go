@@ -11,18 +11,18 @@ import (
 	"github.com/corvane/certkv/internal/storage/segment"
 )
 
-func parseChunksRequest(request *wire.FetchChunksRequest) (body.Hash, body.Range, error) {
+func parseChunksRequest(request *wire.FetchChunksRequest) (body.StorageID, body.Range, error) {
 	selected := body.Range{Start: int(request.Start), End: int(request.End)}
-	if len(request.Hash) != body.HashSize || selected.Len() <= 0 || selected.Len() > maxSmallResponseBytes {
-		return body.Hash{}, selected, rpc.Errorf(rpc.CodeInvalid, "hash is %d bytes and the range %d; expected %d, and 1 to %d",
-			len(request.Hash), selected.Len(), body.HashSize, maxSmallResponseBytes)
+	if len(request.StorageId) != body.StorageIDSize || selected.Len() <= 0 || selected.Len() > maxSmallResponseBytes {
+		return body.StorageID{}, selected, rpc.Errorf(rpc.CodeInvalid, "storage_id is %d bytes and the range %d; expected %d, and 1 to %d",
+			len(request.StorageId), selected.Len(), body.StorageIDSize, maxSmallResponseBytes)
 	}
-	return body.Hash(request.Hash), selected, nil
+	return body.StorageID(request.StorageId), selected, nil
 }
 
 // fetchChunks returns a range of a body to a gateway, which verifies it.
 func (p *process) fetchChunks(ctx context.Context, request *wire.FetchChunksRequest) (*wire.FetchChunksResponse, Attachments, error) {
-	hash, selected, err := parseChunksRequest(request)
+	id, selected, err := parseChunksRequest(request)
 	if err != nil {
 		return nil, Attachments{}, err
 	}
@@ -33,14 +33,14 @@ func (p *process) fetchChunks(ctx context.Context, request *wire.FetchChunksRequ
 		return nil, Attachments{}, err
 	}
 	attachments := Attachments{memory: memory, reservedBytes: selected.Len()}
-	chunks, err := p.store.ReadChunks(hash, selected, request.NeedsTree)
+	chunks, err := p.store.ReadChunks(id, selected, request.NeedsTree)
 	response := s.attachChunks(&attachments, chunks, err, startTime)
 	return response, attachments, nil
 }
 
 // startFetchChunks is fetchChunks under the rules of Service.StartFetch.
 func (p *process) startFetchChunks(request *wire.FetchChunksRequest, reply func(*wire.FetchChunksResponse, Attachments)) bool {
-	hash, selected, err := parseChunksRequest(request)
+	id, selected, err := parseChunksRequest(request)
 	s, reservedBytes := p.service, max(selected.Len(), minAsyncReservedBytes)
 	if err != nil || request.NeedsTree || !s.smallResponseMemory.TryAcquire(int64(reservedBytes)) {
 		return false
@@ -50,11 +50,11 @@ func (p *process) startFetchChunks(request *wire.FetchChunksRequest, reply func(
 		response := s.attachChunks(&attachments, chunks, err, startTime)
 		reply(response, attachments)
 	}
-	isStarted := p.store.StartReadChunks(hash, selected, func(chunks segment.Chunks) {
+	isStarted := p.store.StartReadChunks(id, selected, func(chunks segment.Chunks) {
 		if chunks.Data != nil {
 			finish(chunks, nil)
 		} else {
-			go func() { finish(p.store.ReadChunks(hash, selected, false)) }()
+			go func() { finish(p.store.ReadChunks(id, selected, false)) }()
 		}
 	})
 	if !isStarted {
@@ -75,14 +75,14 @@ func (s *Service) attachChunks(attachments *Attachments, chunks segment.Chunks, 
 
 // holdBody runs inline, so that a release cannot overtake its hold.
 func (p *process) holdBody(_ *credentials.Identity, request *wire.HoldBodyRequest, reply func(*wire.Empty, error)) {
-	hash, err := body.HashFromBytes(request.Hash)
+	id, err := body.StorageIDFromBytes(request.StorageId)
 	if err != nil {
 		reply(nil, rpc.Errorf(rpc.CodeInvalid, "%v", err))
 		return
 	}
 	if p.requestGate.TryRLock() { // Otherwise the node is starting or stopping, and the next renewal counts.
 		defer p.finishRequest()
-		p.service.pins.Hold(hash, request.DownloadId, time.Duration(request.DurationMs)*time.Millisecond)
+		p.service.pins.Hold(id, request.DownloadId, time.Duration(request.DurationMs)*time.Millisecond)
 	}
 	reply(&wire.Empty{}, nil)
 }

@@ -48,7 +48,7 @@ type testCluster struct {
 }
 
 type testHead struct {
-	hash body.Hash
+	id   body.StorageID
 	size uint32
 }
 
@@ -109,7 +109,7 @@ func newTestCluster(t testing.TB, nodeCount uint32) *testCluster {
 		c.current.Nodes[id] = &wire.Node{Id: id, Role: wire.Role_ROLE_STORAGE, Domain: string(rune('a' + id))}
 	}
 	for id := range c.current.Nodes {
-		c.nodes[id] = &testNode{cluster: c, id: id, maps: clustermap.NewHolder(), store: &memoryStore{bodies: map[body.Hash][]byte{}}}
+		c.nodes[id] = &testNode{cluster: c, id: id, maps: clustermap.NewHolder(), store: &memoryStore{bodies: map[body.StorageID][]byte{}}}
 		c.nodes[id].history.point = c.current.GetPoint()
 		c.nodes[id].startService()
 	}
@@ -155,14 +155,14 @@ func (c *testCluster) ListReferences(_ context.Context, nodeIDs []uint32, reques
 		group.busyCount--
 		return reconcile.ReplicaResponse{}, rpc.Errorf(rpc.CodeBusy, "queue is full")
 	}
-	heads := slices.SortedFunc(maps.Values(group.heads), func(a, b testHead) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	heads := slices.SortedFunc(maps.Values(group.heads), func(a, b testHead) int { return bytes.Compare(a.id[:], b.id[:]) })
 	response := &wire.ListReferencesResponse{EpochFloor: group.epochFloor, OwnedSpans: group.spans}
 	for _, encoded := range request.Prefixes {
 		prefix, _ := body.DecodePrefix(encoded)
 		var references []byte
 		for _, head := range slices.Compact(slices.Clone(heads)) {
-			if prefix.Contains(head.hash) && nodeIDs[0] != group.damagedNodeID {
-				references = binary.BigEndian.AppendUint32(append(references, head.hash[:]...), head.size)
+			if prefix.Contains(head.id) && nodeIDs[0] != group.damagedNodeID {
+				references = binary.BigEndian.AppendUint32(append(references, head.id[:]...), head.size)
 			}
 		}
 		if response.References = append(response.References, references); len(response.References) == group.maxPrefixes {
@@ -282,7 +282,7 @@ func (c *testCluster) commitHead(key string, value segment.Body, epoch uint64) b
 	if epoch < group.epochFloor {
 		return false
 	}
-	group.heads[key] = testHead{value.Hash, uint32(len(value.Data))}
+	group.heads[key] = testHead{value.StorageID, uint32(len(value.Data))}
 	return true
 }
 
@@ -303,7 +303,7 @@ func (c *testCluster) putKey(key string, value segment.Body, nodeIDs ...uint32) 
 }
 
 func newItem(value segment.Body, epoch uint64) *wire.StoreItem {
-	return &wire.StoreItem{Hash: value.Hash[:], Size: uint32(len(value.Data)), Epoch: epoch}
+	return &wire.StoreItem{StorageId: value.StorageID[:], Size: uint32(len(value.Data)), Epoch: epoch}
 }
 
 func (n *testNode) storeBody(value segment.Body, epoch uint64) wire.StoreStatus {
@@ -312,7 +312,7 @@ func (n *testNode) storeBody(value segment.Body, epoch uint64) wire.StoreStatus 
 
 func (n *testNode) renewReceipt(value segment.Body, epoch uint64) wire.StoreStatus {
 	item := newItem(value, epoch)
-	item.IsRenewal = true
+	item.IsReverification = true
 	return n.storeItem(item, nil)
 }
 
@@ -384,12 +384,12 @@ func newBody(seed, size int) segment.Body {
 	binary.LittleEndian.PutUint64(key[:], uint64(seed))
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8(key).Read(data)
-	return segment.Body{Hash: body.Sum(data), Data: data}
+	return segment.Body{StorageID: body.ComputeStorageID(data), Data: data}
 }
 
 // memoryStore is a BodyStore that calls onStep, if it is set, around the operations that can race.
 type memoryStore struct {
-	bodies map[body.Hash][]byte
+	bodies map[body.StorageID][]byte
 	putErr error
 	onStep func(step string)
 	onRead func()
@@ -411,44 +411,44 @@ func (m *memoryStore) runAtNextStep(expected string, action func()) {
 	}
 }
 
-func (m *memoryStore) Has(hash body.Hash) bool {
-	_, isFound := m.bodies[hash]
+func (m *memoryStore) Has(id body.StorageID) bool {
+	_, isFound := m.bodies[id]
 	return isFound
 }
 
-func (m *memoryStore) Size(hash body.Hash) (int, bool) { return len(m.bodies[hash]), m.Has(hash) }
+func (m *memoryStore) Size(id body.StorageID) (int, bool) { return len(m.bodies[id]), m.Has(id) }
 
-func (m *memoryStore) Read(hash body.Hash) ([]byte, error) {
+func (m *memoryStore) Read(id body.StorageID) ([]byte, error) {
 	if m.onRead != nil {
 		m.onRead()
 	}
-	if !m.Has(hash) {
+	if !m.Has(id) {
 		return nil, segment.ErrNotFound
 	}
-	return slices.Clone(m.bodies[hash]), nil
+	return slices.Clone(m.bodies[id]), nil
 }
 
-func (m *memoryStore) ReadForRepair(hash body.Hash) ([]byte, error) { return m.Read(hash) }
+func (m *memoryStore) ReadForRepair(id body.StorageID) ([]byte, error) { return m.Read(id) }
 
 func (m *memoryStore) PutForRepair(bodies []segment.Body) error { return m.Put(bodies) }
 
-func (m *memoryStore) Verify(hash body.Hash) (int, error) {
-	data, err := m.Read(hash)
+func (m *memoryStore) Verify(id body.StorageID) (int, error) {
+	data, err := m.Read(id)
 	return len(data), err
 }
 
-func (m *memoryStore) List(prefix body.Prefix) []body.Hash {
+func (m *memoryStore) List(prefix body.Prefix) []body.StorageID {
 	m.runStep("before list")
-	hashes := slices.SortedFunc(maps.Keys(m.bodies), func(a, b body.Hash) int { return bytes.Compare(a[:], b[:]) })
-	return slices.DeleteFunc(hashes, func(hash body.Hash) bool { return !prefix.Contains(hash) })
+	ids := slices.SortedFunc(maps.Keys(m.bodies), func(a, b body.StorageID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.DeleteFunc(ids, func(id body.StorageID) bool { return !prefix.Contains(id) })
 }
 
-func (*memoryStore) ReceiveBody(source io.Reader, size int, expected body.Hash) (segment.Body, error) {
+func (*memoryStore) ReceiveBody(source io.Reader, size int, expected body.StorageID) (segment.Body, error) {
 	data := make([]byte, size)
-	if _, err := body.ReadAndVerify(source, data, expected); err != nil {
+	if _, err := body.ReadAndVerify(source, data, expected.GetExpectedHash()); err != nil {
 		return segment.Body{}, err
 	}
-	return segment.Body{Hash: expected, Data: data}, nil
+	return segment.Body{StorageID: expected, Data: data}, nil
 }
 
 func (m *memoryStore) Put(bodies []segment.Body) error {
@@ -457,17 +457,17 @@ func (m *memoryStore) Put(bodies []segment.Body) error {
 		return m.putErr
 	}
 	for _, value := range bodies {
-		m.bodies[value.Hash] = slices.Clone(value.Data)
+		m.bodies[value.StorageID] = slices.Clone(value.Data)
 	}
 	m.runStep("after put")
 	return nil
 }
 
-func (m *memoryStore) Delete(hashes []body.Hash) (int, error) {
+func (m *memoryStore) Delete(ids []body.StorageID) (int, error) {
 	m.runStep("before delete")
 	previousCount := len(m.bodies)
-	for _, hash := range hashes {
-		delete(m.bodies, hash)
+	for _, id := range ids {
+		delete(m.bodies, id)
 	}
 	return previousCount - len(m.bodies), nil
 }

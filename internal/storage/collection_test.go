@@ -62,9 +62,9 @@ func TestCollectionKeepsCommittedCopy(t *testing.T) {
 				c.putKey("a", value, 1, 2)
 				c.fence()
 				for index := range 10000 { // makes the table merge its old pins
-					other := value.Hash
+					other := value.StorageID
 					other[8], other[9] = byte(index), byte(index>>8)
-					if other != value.Hash {
+					if other != value.StorageID {
 						node.pins.Raise(other, c.current.Epoch, c.current.EpochFloor)
 					}
 				}
@@ -186,7 +186,7 @@ func TestCollectionKeepsCommittedCopy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, value := newTestCluster(t, 4), newBody(1, 100)
 			runTrace(c, c.nodes[1], value)
-			require.True(t, c.nodes[1].store.Has(value.Hash))
+			require.True(t, c.nodes[1].store.Has(value.StorageID))
 		})
 	}
 }
@@ -206,7 +206,7 @@ func TestCollectionDeletesOverwrittenDeletedAndAbandonedBodies(t *testing.T) {
 	c.fence()
 	require.True(t, isDone(c.nodes[1].reconcileOne()))
 	require.Len(t, c.nodes[1].store.bodies, 1)
-	require.True(t, c.nodes[1].store.Has(live.Hash))
+	require.True(t, c.nodes[1].store.Has(live.StorageID))
 	require.Equal(t, wire.StoreStatus_STORE_STATUS_STALE_EPOCH, c.nodes[1].renewReceipt(abandoned, 1))
 }
 
@@ -232,8 +232,8 @@ func TestPausedCollectionDeletesNothing(t *testing.T) {
 	c.runAfterNextList(func() { c.setSettings(&wire.Settings{IsCollectionPaused: true}) })
 	require.True(t, isDone(c.nodes[1].reconcileOne()))
 	c.nodes[2].Reconciler.RunDrops(context.Background())
-	require.True(t, c.nodes[1].store.Has(garbage.Hash))
-	require.True(t, c.nodes[2].store.Has(garbage.Hash))
+	require.True(t, c.nodes[1].store.Has(garbage.StorageID))
+	require.True(t, c.nodes[2].store.Has(garbage.StorageID))
 
 	c.setSettings(&wire.Settings{})
 	c.nodes[1].reconcileOne()
@@ -265,8 +265,8 @@ func TestDropDeletesOnlyPlacementGroupsThatTheNodeLeft(t *testing.T) {
 		t.Helper()
 		node.Reconciler.RunDrops(context.Background())
 		for seed := range 50 {
-			hash := newBody(seed, 10).Hash
-			require.Equal(t, hash[0] < 0x80, node.store.Has(hash), "hash %s", hash)
+			id := newBody(seed, 10).StorageID
+			require.Equal(t, id[0] < 0x80, node.store.Has(id), "hash %s", id)
 		}
 	}
 	requireOnlyFirstChild()

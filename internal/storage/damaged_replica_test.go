@@ -24,8 +24,8 @@ func TestDamagedReplicaDeletesNoReferencedBody(t *testing.T) {
 		c.storeCopies(garbage, c.current.Epoch, 1)
 		c.fence()
 		require.True(t, c.nodes[1].reconcileOne().IsComplete)
-		require.True(t, c.nodes[1].store.Has(live.Hash))
-		require.False(t, c.nodes[1].store.Has(garbage.Hash))
+		require.True(t, c.nodes[1].store.Has(live.StorageID))
+		require.False(t, c.nodes[1].store.Has(garbage.StorageID))
 	})
 }
 
@@ -35,7 +35,7 @@ func TestDamagedReplicaHidesNoBodyFromRepair(t *testing.T) {
 		c.putKey("a", live, 1, 2)
 		c.fence()
 		require.True(t, c.nodes[3].reconcileOne().IsComplete)
-		require.True(t, c.nodes[3].store.Has(live.Hash))
+		require.True(t, c.nodes[3].store.Has(live.StorageID))
 	})
 }
 
@@ -56,8 +56,8 @@ func TestSingleReplicaPermitsRepairButNoDeletion(t *testing.T) {
 	c.fence()
 	c.groups[lowGroupID].unreachableNodeIDs = []uint32{101, 102}
 	require.False(t, c.nodes[3].reconcileOne().IsComplete)
-	require.True(t, c.nodes[3].store.Has(live.Hash))
-	require.True(t, c.nodes[3].store.Has(garbage.Hash))
+	require.True(t, c.nodes[3].store.Has(live.StorageID))
+	require.True(t, c.nodes[3].store.Has(garbage.StorageID))
 }
 
 // The replica that each list asks first changes from pass to pass.
@@ -69,7 +69,7 @@ func TestTwoReplicasSufficeForEveryPass(t *testing.T) {
 		c.storeCopies(garbage, c.current.Epoch, 1)
 		c.fence()
 		require.True(t, c.nodes[1].reconcileOne().IsComplete)
-		require.False(t, c.nodes[1].store.Has(garbage.Hash))
+		require.False(t, c.nodes[1].store.Has(garbage.StorageID))
 	}
 }
 
@@ -85,7 +85,7 @@ func TestRangeThatOneNodeListsThroughTwoGroupsPermitsNoDeletion(t *testing.T) {
 		low.unreachableNodeIDs, high.unreachableNodeIDs = high.unreachableNodeIDs, low.unreachableNodeIDs
 	})
 	require.False(t, c.nodes[1].reconcileOne().IsComplete)
-	require.True(t, c.nodes[1].store.Has(live.Hash))
+	require.True(t, c.nodes[1].store.Has(live.StorageID))
 }
 
 func TestCollectionProceedsWhileSnapshotsDiffer(t *testing.T) {
@@ -101,7 +101,7 @@ func TestCollectionProceedsWhileSnapshotsDiffer(t *testing.T) {
 	report := c.nodes[1].reconcileOne()
 	require.True(t, report.IsComplete)
 	require.Zero(t, report.MissingCount)
-	require.False(t, c.nodes[1].store.Has(garbage.Hash))
+	require.False(t, c.nodes[1].store.Has(garbage.StorageID))
 }
 
 func TestMapOfDamagedRootReplicaDropsNoPlacementGroup(t *testing.T) {
@@ -115,7 +115,7 @@ func TestMapOfDamagedRootReplicaDropsNoPlacementGroup(t *testing.T) {
 		damaged.PlacementGroups = []*wire.PlacementGroup{{Prefix: c.current.PlacementGroups[0].Prefix, Members: []uint32{2, 3, 4}}}
 		node.maps.Publish(&damaged)
 		node.Reconciler.RunDrops(t.Context())
-		require.True(t, node.store.Has(live.Hash))
+		require.True(t, node.store.Has(live.StorageID))
 		require.True(t, node.Reconciler.IsPlacementDisputed())
 
 		node.isLagging = false

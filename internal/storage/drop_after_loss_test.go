@@ -35,7 +35,7 @@ func TestReleasedNodeKeepsTheLastCopyAfterAnIndexGroupLosesEntries(t *testing.T)
 				c.fence()
 				for _, nodeID := range members {
 					require.True(t, isDone(c.nodes[nodeID].reconcileOne()))
-					require.False(t, c.nodes[nodeID].store.Has(value.Hash))
+					require.False(t, c.nodes[nodeID].store.Has(value.StorageID))
 				}
 				c.setPlacement(members, nil)
 
@@ -47,7 +47,7 @@ func TestReleasedNodeKeepsTheLastCopyAfterAnIndexGroupLosesEntries(t *testing.T)
 					released.restart()
 				}
 				released.Reconciler.RunDrops(t.Context())
-				require.True(t, released.store.Has(value.Hash), "node 1 deleted the last copy: lossIndex=%d", lossIndex)
+				require.True(t, released.store.Has(value.StorageID), "node 1 deleted the last copy: lossIndex=%d", lossIndex)
 				require.Equal(t, []uint32{c.current.PlacementGroups[0].Prefix}, released.exchangeHeartbeat().UnassignedPrefixes)
 
 				// The root group makes node 1 a previous member until the members have reported again.
@@ -57,11 +57,11 @@ func TestReleasedNodeKeepsTheLastCopyAfterAnIndexGroupLosesEntries(t *testing.T)
 				for _, nodeID := range members {
 					c.nodes[nodeID].Reconciler.RunDrops(t.Context()) // takes the member's own inventory
 					require.True(t, isDone(c.nodes[nodeID].reconcileOne()))
-					require.True(t, c.nodes[nodeID].store.Has(value.Hash))
+					require.True(t, c.nodes[nodeID].store.Has(value.StorageID))
 				}
 				c.setPlacement(members, nil)
 				released.Reconciler.RunDrops(t.Context())
-				require.False(t, released.store.Has(value.Hash))
+				require.False(t, released.store.Has(value.StorageID))
 			}
 		})
 	}

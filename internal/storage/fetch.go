@@ -51,11 +51,11 @@ func (a *Attachments) Release() {
 
 // FetchBodies returns the requested bodies that the node has, up to maxResponseBytes.
 func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, Attachments, error) {
-	if len(request.Hashes)%body.HashSize != 0 {
-		return nil, Attachments{}, rpc.Errorf(rpc.CodeInvalid, "hashes is %d bytes, expected a multiple of %d", len(request.Hashes), body.HashSize)
+	if len(request.StorageIds)%body.StorageIDSize != 0 {
+		return nil, Attachments{}, rpc.Errorf(rpc.CodeInvalid, "storage_ids is %d bytes, expected a multiple of %d", len(request.StorageIds), body.StorageIDSize)
 	}
 	startTime := s.config.Runtime.Now()
-	sizes, bodyCount, byteCount := s.planResponse(request.Hashes)
+	sizes, bodyCount, byteCount := s.planResponse(request.StorageIds)
 	for _, size := range sizes {
 		if size == wire.SizeAbsent {
 			s.absentCount.Add(1)
@@ -109,7 +109,7 @@ func (s *Service) attachBody(attachments *Attachments, key cacheKey, isRepair bo
 	if isRepair {
 		read = s.config.Store.ReadForRepair
 	}
-	data, err := read(key.hash)
+	data, err := read(key.id)
 	if !s.checkRead(err) {
 		return wire.SizeAbsent
 	}
@@ -119,10 +119,10 @@ func (s *Service) attachBody(attachments *Attachments, key cacheKey, isRepair bo
 }
 
 // planResponse returns the sizes from the index, and the totals of the bodies that fit into one response.
-func (s *Service) planResponse(hashes []byte) (sizes []int32, bodyCount, byteCount int) {
-	sizes = make([]int32, len(hashes)/body.HashSize)
+func (s *Service) planResponse(ids []byte) (sizes []int32, bodyCount, byteCount int) {
+	sizes = make([]int32, len(ids)/body.StorageIDSize)
 	for index := range sizes {
-		switch size, isFound := s.config.Store.Size(body.Hash(hashes[index*body.HashSize:])); {
+		switch size, isFound := s.config.Store.Size(body.StorageID(ids[index*body.StorageIDSize:])); {
 		case !isFound:
 			sizes[index] = wire.SizeAbsent
 		case byteCount+size > maxResponseBytes:

@@ -22,7 +22,7 @@ func TestBatchKeepsItsOrderWithAbsentAndLargeBodies(t *testing.T) {
 	for index, size := range []int{100, 32<<10 + 1, 200, 3 << 20, 50_000, 0, 300_000} {
 		value := newBody(1+index, size)
 		started.storeBody(value)
-		request.Hashes = append(append(request.Hashes, value.Hash[:]...), absent.Hash[:]...)
+		request.StorageIds = append(append(request.StorageIds, value.StorageID[:]...), absent.StorageID[:]...)
 		expectedSizes, expected = append(expectedSizes, int32(size), wire.SizeAbsent), append(expected, value.Data...)
 	}
 	for round := range 3 {
@@ -41,11 +41,11 @@ func TestChecksumOfAFetchedCopyIsVerified(t *testing.T) {
 		started.storeBody(value)
 	}
 	nodes[0].corruptCopy(value)
-	response, err := wire.FetchBodies.Call(t.Context(), f.gateway, nodes[0].getTarget(), &wire.FetchBodiesRequest{Hashes: value.Hash[:]})
+	response, err := wire.FetchBodies.Call(t.Context(), f.gateway, nodes[0].getTarget(), &wire.FetchBodiesRequest{StorageIds: value.StorageID[:]})
 	require.NoError(t, err)
 	require.Equal(t, []int32{wire.SizeAbsent}, response.Sizes)
 	f.waitForStats(nodes[0].id, func(stats *wire.StorageStats) bool { return stats.RepairedBodies == 1 })
-	require.Equal(t, value.Data, nodes[0].fetchBody(value.Hash))
+	require.Equal(t, value.Data, nodes[0].fetchBody(value.StorageID))
 }
 
 func TestFetchChunksReturnsARangeWithItsTree(t *testing.T) {
@@ -54,7 +54,7 @@ func TestFetchChunksReturnsARangeWithItsTree(t *testing.T) {
 	started := f.startServingNodes(2)[0]
 	for _, size := range []int{300_000, 3 << 20} {
 		value := newBody(size, size)
-		request := &wire.FetchChunksRequest{Hash: value.Hash[:], Start: body.ChunkSize, End: 3 * body.ChunkSize, NeedsTree: true}
+		request := &wire.FetchChunksRequest{StorageId: value.StorageID[:], Start: body.ChunkSize, End: 3 * body.ChunkSize, NeedsTree: true}
 		response, err := wire.FetchChunks.Call(t.Context(), f.gateway, started.getTarget(), request)
 		require.NoError(t, err)
 		require.False(t, response.IsFound)
@@ -62,7 +62,7 @@ func TestFetchChunksReturnsARangeWithItsTree(t *testing.T) {
 		started.storeBody(value)
 		response, attachment, err := wire.FetchChunks.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
 		require.NoError(t, err)
-		require.NoError(t, body.Tree(response.Tree).Verify(value.Hash, size))
+		require.NoError(t, body.Tree(response.Tree).Verify(value.StorageID.GetExpectedHash(), size))
 		require.True(t, bytes.Equal(value.Data[request.Start:request.End], attachment))
 
 		for _, request.End = range []uint32{0, request.Start, body.MaxSize} {
@@ -82,7 +82,7 @@ func TestBatchOfSmallBodiesKeepsItsOrder(t *testing.T) {
 	for index, size := range expectedSizes {
 		value := newBody(index, int(size))
 		started.storeBody(value)
-		request.Hashes, expected = append(request.Hashes, value.Hash[:]...), append(expected, value.Data...)
+		request.StorageIds, expected = append(request.StorageIds, value.StorageID[:]...), append(expected, value.Data...)
 	}
 	for round := range 2 {
 		response, attachment, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
@@ -102,12 +102,12 @@ func TestUncachedBatchesKeepTheirOrder(t *testing.T) {
 	for index := range bodyCount {
 		value := newBody(index, 10_000)
 		store.Items = append(store.Items, newItem(value, f.maps.Get().Epoch))
-		hashes, content = append(hashes, value.Hash[:]...), append(content, value.Data...)
+		hashes, content = append(hashes, value.StorageID[:]...), append(content, value.Data...)
 	}
 	_, _, err := wire.StoreBodies.Exchange(t.Context(), f.gateway, started.getTarget(), store, [][]byte{content})
 	require.NoError(t, err)
 	for index := 0; index < bodyCount; index += batchLength {
-		request := &wire.FetchBodiesRequest{Hashes: hashes[index*body.HashSize:][:batchLength*body.HashSize]}
+		request := &wire.FetchBodiesRequest{StorageIds: hashes[index*body.StorageIDSize:][:batchLength*body.StorageIDSize]}
 		_, attachment, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(content[index*10_000:][:batchLength*10_000], attachment), "batch at body %d", index)
@@ -124,13 +124,13 @@ func TestRangesWithoutATreeAreCorrectOnEveryReadPath(t *testing.T) {
 		started.storeBody(value)
 		for range 3 {
 			for start := 0; start < size; start += 4 * body.ChunkSize {
-				request := &wire.FetchChunksRequest{Hash: value.Hash[:], Start: uint32(start), End: uint32(min(start+4*body.ChunkSize, size))}
+				request := &wire.FetchChunksRequest{StorageId: value.StorageID[:], Start: uint32(start), End: uint32(min(start+4*body.ChunkSize, size))}
 				_, attachment, err := wire.FetchChunks.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(value.Data[start:request.End], attachment), "size=%d start=%d", size, start)
 			}
 		}
-		response, err := wire.FetchChunks.Call(t.Context(), f.gateway, started.getTarget(), &wire.FetchChunksRequest{Hash: value.Hash[:], Start: uint32(size), End: uint32(size + 1)})
+		response, err := wire.FetchChunks.Call(t.Context(), f.gateway, started.getTarget(), &wire.FetchChunksRequest{StorageId: value.StorageID[:], Start: uint32(size), End: uint32(size + 1)})
 		require.NoError(t, err)
 		require.False(t, response.IsFound, "a range beyond the body")
 	}
@@ -143,7 +143,7 @@ func TestCacheServesOnlyTheTenantThatFilledIt(t *testing.T) {
 	f := startFakeControl(t)
 	started := f.startServingNodes(2)[0]
 	fetchBody := func(value segment.Body, tenantID uint64) []byte {
-		request := &wire.FetchBodiesRequest{Hashes: value.Hash[:], CacheTenantIds: []uint64{tenantID}}
+		request := &wire.FetchBodiesRequest{StorageIds: value.StorageID[:], CacheTenantIds: []uint64{tenantID}}
 		_, data, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
 		require.NoError(t, err)
 		return data
@@ -166,7 +166,7 @@ func TestCacheServesOnlyTheTenantThatFilledIt(t *testing.T) {
 
 	started.corruptCopy(reported)
 	require.Equal(t, reported.Data, fetchBody(reported, tenantID))
-	_, err = wire.VerifyBody.Call(t.Context(), f.gateway, started.getTarget(), &wire.VerifyBodyRequest{Hash: written.Hash[:], WasCorrupt: true})
+	_, err = wire.VerifyBody.Call(t.Context(), f.gateway, started.getTarget(), &wire.VerifyBodyRequest{StorageId: written.StorageID[:], WasCorrupt: true})
 	require.NoError(t, err)
 	require.Empty(t, fetchBody(reported, tenantID), "a report of corrupt bytes clears the cache")
 }
@@ -180,7 +180,7 @@ func TestBatchKeepsItsOrderWhenSomeBodiesAreCached(t *testing.T) {
 		for index, size := range sizes {
 			value := newBody(index, size)
 			started.storeBody(value)
-			request.Hashes, expected = append(request.Hashes, value.Hash[:]...), append(expected, value.Data...)
+			request.StorageIds, expected = append(request.StorageIds, value.StorageID[:]...), append(expected, value.Data...)
 			request.CacheTenantIds = append(request.CacheTenantIds, uint64(index%2))
 		}
 		for round := range 3 {

@@ -32,13 +32,13 @@ func newConfirmedHistory(branchID, startEpoch uint64) *wire.History {
 }
 
 // newClusterWithForgottenBody returns a cluster whose node 1 has a copy that no index group lists.
-func newClusterWithForgottenBody(t *testing.T) (*testCluster, body.Hash) {
+func newClusterWithForgottenBody(t *testing.T) (*testCluster, body.StorageID) {
 	c, data := newTestCluster(t, 4), []byte("forgotten")
-	value := segment.Body{Hash: body.Sum(data), Data: data}
+	value := segment.Body{StorageID: body.ComputeStorageID(data), Data: data}
 	c.storeCopies(value, c.current.Epoch, 1)
 	c.fence()
 	c.nodes[1].Reconciler.RunDrops(t.Context())
-	return c, value.Hash
+	return c, value.StorageID
 }
 
 func (c *testCluster) setHistory(history *wire.History) {
@@ -64,7 +64,7 @@ func TestNodeDeletesNothingWhileHistoryIsInDoubt(t *testing.T) {
 		},
 	} {
 		for _, isMember := range []bool{true, false} {
-			c, hash := newClusterWithForgottenBody(t)
+			c, id := newClusterWithForgottenBody(t)
 			node, isInDoubt := c.nodes[1], injectFault != nil
 			if isInDoubt {
 				injectFault(c)
@@ -79,26 +79,26 @@ func TestNodeDeletesNothingWhileHistoryIsInDoubt(t *testing.T) {
 				node.runDueBatches()
 				require.Equal(t, !isInDoubt, node.exchangeHeartbeat().Reports[0].IsComplete, "fault=%s", name)
 			}
-			require.Equal(t, isInDoubt, node.store.Has(hash), "fault=%s isMember=%t", name, isMember)
+			require.Equal(t, isInDoubt, node.store.Has(id), "fault=%s isMember=%t", name, isMember)
 		}
 	}
 }
 
 func TestNodeReportsUnassignedCopiesToNewHistory(t *testing.T) {
-	c, hash := newClusterWithForgottenBody(t)
+	c, id := newClusterWithForgottenBody(t)
 	node, members := c.nodes[1], []uint32{2, 3, 4}
 	c.setHistory(newConfirmedHistory(2, c.current.Epoch+1))
 	c.setPlacement(members, nil)
 	node.Reconciler.RunDrops(t.Context())
-	require.True(t, node.store.Has(hash))
+	require.True(t, node.store.Has(id))
 	require.Equal(t, []uint32{c.current.PlacementGroups[0].Prefix}, node.exchangeHeartbeat().UnassignedPrefixes)
 
 	c.setPlacement(members, []uint32{1})
 	node.Reconciler.RunDrops(t.Context())
-	require.True(t, node.store.Has(hash))
+	require.True(t, node.store.Has(id))
 	require.Empty(t, node.exchangeHeartbeat().UnassignedPrefixes)
 
 	c.setPlacement(members, nil)
 	node.Reconciler.RunDrops(t.Context())
-	require.False(t, node.store.Has(hash))
+	require.False(t, node.store.Has(id))
 }

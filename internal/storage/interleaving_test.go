@@ -99,7 +99,7 @@ func exploreDeduplicationRace(t *testing.T, isRenewal, isFenceEnforced bool) (ou
 		}
 		return []actor{put, fence, pass}, func(schedule []int) {
 			switch {
-			case isCommitted && !node.store.Has(value.Hash):
+			case isCommitted && !node.store.Has(value.StorageID):
 				outcomes.lossSchedule = schedule
 			case isCommitted:
 				outcomes.commitCount++
@@ -139,7 +139,7 @@ func TestStoreWaitsForADeletionThatHasCheckedThePin(t *testing.T) {
 	isPinned := make(chan struct{})
 	node.store.runAtNextStep("before delete", func() {
 		go func() {
-			node.pins.Raise(value.Hash, c.current.Epoch, 0)
+			node.pins.Raise(value.StorageID, c.current.Epoch, 0)
 			close(isPinned)
 		}()
 		select {

@@ -54,7 +54,7 @@ func (p *process) registerMetrics() {
 	}
 	for status := range service.storeCounts {
 		label := strings.ToLower(strings.TrimPrefix(wire.StoreStatus(status).String(), "STORE_STATUS_"))
-		register("store_results_total", "Uploads and renewals by result.", prometheus.Labels{"status": label},
+		register("store_results_total", "Uploads and reverifications by result.", prometheus.Labels{"status": label},
 			func() float64 { return float64(service.storeCounts[status].Load()) })
 	}
 	register("background_share", "Fraction of their configured rates at which repair, compaction and scrubbing run.", nil,

@@ -29,11 +29,11 @@ func TestPreviousMemberCollectsWithoutPullingOrReporting(t *testing.T) {
 	c.fence()
 	c.groups[highGroupID].isUnreachable = true
 	require.Equal(t, 1, runOrder())
-	require.True(t, previous.store.Has(garbage.Hash), "an incomplete list deleted a copy")
+	require.True(t, previous.store.Has(garbage.StorageID), "an incomplete list deleted a copy")
 
 	c.groups[highGroupID].isUnreachable = false
 	require.Equal(t, 1, runOrder())
-	require.True(t, previous.store.Has(live.Hash))
+	require.True(t, previous.store.Has(live.StorageID))
 	require.Len(t, previous.store.bodies, 1)
 	require.Zero(t, runOrder(), "a finished collection was repeated")
 }

@@ -64,7 +64,7 @@ func (w *readWatchedStore) sampleFaults(secondCount int) (reported, failure erro
 func TestNodeWhoseReadsFailIsFailedAlthoughRepairReplacesItsCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := openReadWatchedStore(t, func(int64) error { return syscall.EIO })
-		_, err := w.Read(w.bodies[0].Hash)
+		_, err := w.Read(w.bodies[0].StorageID)
 		require.ErrorIs(t, err, syscall.EIO)
 		require.NoError(t, w.PutForRepair(w.bodies[:1]))
 		reported, failure := w.sampleFaults(2)
@@ -74,7 +74,7 @@ func TestNodeWhoseReadsFailIsFailedAlthoughRepairReplacesItsCopies(t *testing.T)
 		require.ErrorIs(t, failure, syscall.EIO)
 
 		for _, stored := range w.bodies {
-			_, err = w.Delete(w.List(stored.Hash.Prefix(8)))
+			_, err = w.Delete(w.List(stored.StorageID.Prefix(8)))
 			require.NoError(t, err)
 		}
 		_, failure = w.sampleFaults(5)
@@ -92,7 +92,7 @@ func TestNodeWhoseReadsStallIsFailedUntilOneIsTimely(t *testing.T) {
 			time.Sleep(time.Minute)
 			return nil
 		})
-		go func() { _, _ = w.Read(w.bodies[0].Hash) }()
+		go func() { _, _ = w.Read(w.bodies[0].StorageID) }()
 		reported, _ := w.sampleFaults(10)
 		require.ErrorIs(t, reported, errReadsHang)
 		_, _ = w.sampleFaults(30)
@@ -115,7 +115,7 @@ func TestBadSectorDoesNotFailANode(t *testing.T) {
 			return nil
 		})
 		for range 40 {
-			_, err := w.Read(w.bodies[0].Hash)
+			_, err := w.Read(w.bodies[0].StorageID)
 			require.ErrorIs(t, err, syscall.EIO)
 			reported, _ := w.sampleFaults(1)
 			require.NoError(t, reported)

@@ -25,15 +25,15 @@ func (s *Service) StoreBodies(ctx context.Context, uploads []Upload) *wire.Store
 	for index, item := range uploads {
 		status := s.admitItem(current, item)
 		results[index].Status = status
-		isAdmittedUpload := status == wire.StoreStatus_STORE_STATUS_STORED && !item.IsRenewal
+		isAdmittedUpload := status == wire.StoreStatus_STORE_STATUS_STORED && !item.IsReverification
 		if isAdmittedUpload || status == wire.StoreStatus_STORE_STATUS_STALE_EPOCH && s.admitStaleUpload(current, item) {
 			bodies = append(bodies, item.verified)
 		}
-		if !item.IsRenewal {
+		if !item.IsReverification {
 			byteCount += int(item.Size)
 		}
 	}
-	// A batch of renewals calls Put too, which fails if the disk is out of service.
+	// A batch of reverifications calls Put too, which fails if the disk is out of service.
 	err := s.config.Store.Put(bodies)
 	if err != nil {
 		s.logFailure("cannot store bodies", err)
@@ -56,14 +56,14 @@ func (s *Service) signReceipts(items []Upload, results []storeResult, putErr err
 		result := &results[index]
 		switch {
 		case result.Status != wire.StoreStatus_STORE_STATUS_STORED:
-		case putErr == nil || item.IsRenewal && errors.Is(putErr, segment.ErrFull):
-			result.signature = s.signer.Sign(receipt.Claim{Incarnation: s.config.Incarnation, Hash: body.Hash(item.Hash), Size: item.Size, Epoch: item.Epoch})
+		case putErr == nil || item.IsReverification && errors.Is(putErr, segment.ErrFull):
+			result.signature = s.signer.Sign(receipt.Claim{Incarnation: s.config.Incarnation, StorageID: body.StorageID(item.StorageId), Size: item.Size, Epoch: item.Epoch})
 			result.Signature = result.signature[:]
-			if !item.IsRenewal {
+			if !item.IsReverification {
 				s.putBytes.Add(int64(item.Size))
 			}
 			if len(item.verified.Data) == int(item.Size) {
-				s.cache.addBody(cacheKey{item.CacheTenantId, body.Hash(item.Hash)}, item.verified.Data)
+				s.cache.addBody(cacheKey{item.CacheTenantId, body.StorageID(item.StorageId)}, item.verified.Data)
 			}
 		case errors.Is(putErr, segment.ErrFull):
 			result.Status = wire.StoreStatus_STORE_STATUS_FULL
@@ -94,8 +94,8 @@ func (s *Service) waitForMap(ctx context.Context, items []Upload) *clustermap.Ma
 // admitItem pins an acceptable item. The pin precedes every look at the stored copy: a deletion then
 // either sees the pin, or has finished and leaves the body to be written again.
 func (s *Service) admitItem(current *clustermap.Map, item Upload) wire.StoreStatus {
-	hash := body.Hash(item.Hash)
-	group := current.FindPlacementGroup(hash)
+	id := body.StorageID(item.StorageId)
+	group := current.FindPlacementGroup(id)
 	// From changed_epoch to the map's epoch, the members were those that the map lists.
 	if !slices.Contains(group.GetMembers(), s.config.NodeID) || item.Epoch < max(group.ChangedEpoch, current.EpochFloor) || item.Epoch > current.Epoch {
 		return wire.StoreStatus_STORE_STATUS_STALE_EPOCH
@@ -104,9 +104,9 @@ func (s *Service) admitItem(current *clustermap.Map, item Upload) wire.StoreStat
 		s.logFailure("refused an upload", item.hashErr)
 		return wire.StoreStatus_STORE_STATUS_FAILED
 	}
-	s.pins.Raise(hash, item.Epoch, current.EpochFloor)
-	if item.IsRenewal {
-		if size, err := s.config.Store.Verify(hash); !s.checkRead(err) || size != int(item.Size) {
+	s.pins.Raise(id, item.Epoch, current.EpochFloor)
+	if item.IsReverification {
+		if size, err := s.config.Store.Verify(id); !s.checkRead(err) || size != int(item.Size) {
 			return wire.StoreStatus_STORE_STATUS_ABSENT
 		}
 	}
@@ -114,9 +114,9 @@ func (s *Service) admitItem(current *clustermap.Map, item Upload) wire.StoreStat
 }
 
 // admitStaleUpload reports whether to store a large upload without a receipt, as if it had the map's epoch. The gateway
-// can then renew it. Otherwise an upload that takes longer than the time between fences would never succeed.
+// can then reverify it. Otherwise an upload that takes longer than the time between fences would never succeed.
 func (s *Service) admitStaleUpload(current *clustermap.Map, item Upload) bool {
-	isRenewal := item.IsRenewal
-	item.StoreItem = &wire.StoreItem{Hash: item.Hash, Size: item.Size, Epoch: current.Epoch}
-	return !isRenewal && item.Size >= wire.MinKeptStaleUploadSize && s.admitItem(current, item) == wire.StoreStatus_STORE_STATUS_STORED
+	isReverification := item.IsReverification
+	item.StoreItem = &wire.StoreItem{StorageId: item.StorageId, Size: item.Size, Epoch: current.Epoch}
+	return !isReverification && item.Size >= wire.MinKeptStaleUploadSize && s.admitItem(current, item) == wire.StoreStatus_STORE_STATUS_STORED
 }

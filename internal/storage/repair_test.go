@@ -39,7 +39,7 @@ func TestRepairPullsBeforeTheFenceAndIsDoneAfterIt(t *testing.T) {
 	require.True(t, c.commitHead("late", late, 1))
 	c.fence()
 	require.Equal(t, 1, node.runDueBatches())
-	require.True(t, node.store.Has(late.Hash), "only a previous member had it")
+	require.True(t, node.store.Has(late.StorageID), "only a previous member had it")
 	report := node.exchangeHeartbeat().Reports[0]
 	require.True(t, isDone(report))
 	require.Equal(t, c.current.EpochFloor, report.EpochFloor)
@@ -180,7 +180,7 @@ func TestMissingBodyIsReportedUntilASourceReturns(t *testing.T) {
 	node.runDueBatches()
 	report := node.exchangeHeartbeat(orders...).Reports[0]
 	require.EqualValues(t, 1, report.MissingCount)
-	require.Equal(t, value.Hash[:], report.MissingHashes)
+	require.Equal(t, value.StorageID[:], report.MissingStorageIds)
 	require.Equal(t, []uint32{3}, report.AnsweredNodeIds, "node 2 did not answer, and so may hold the body")
 	require.Zero(t, node.runDueBatches(), "the retry is delayed")
 
@@ -188,7 +188,7 @@ func TestMissingBodyIsReportedUntilASourceReturns(t *testing.T) {
 	c.now = c.now.Add(time.Second)
 	node.runDueBatches()
 	require.True(t, isDone(node.exchangeHeartbeat().Reports[0]))
-	require.True(t, node.store.Has(value.Hash))
+	require.True(t, node.store.Has(value.StorageID))
 }
 
 func TestBodyCollectedDuringThePassIsNotMissing(t *testing.T) {
@@ -278,14 +278,14 @@ func TestRestorePullsOneBodyOrReportsDamage(t *testing.T) {
 	c, available, lost := newTestCluster(t, 3), newBody(1, 10), newBody(2, 10)
 	c.putKey("a", available, 3)
 	node := c.nodes[1]
-	node.Reconciler.QueueRestore(available.Hash, assumedBodySize)
+	node.Reconciler.QueueRestore(available.StorageID, assumedBodySize)
 	require.True(t, node.Reconciler.RunRestores(context.Background()))
-	require.True(t, node.store.Has(available.Hash))
+	require.True(t, node.store.Has(available.StorageID))
 	require.Empty(t, node.exchangeHeartbeat().DamagedPrefixes)
 	require.Zero(t, c.groups[lowGroupID].callCount)
 
 	restoreLost := func() {
-		node.Reconciler.QueueRestore(lost.Hash, assumedBodySize)
+		node.Reconciler.QueueRestore(lost.StorageID, assumedBodySize)
 		node.Reconciler.RunRestores(context.Background())
 	}
 	restoreLost()

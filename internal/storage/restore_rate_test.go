@@ -14,8 +14,8 @@ func TestRestoreIsChargedTheRealSizeOfItsBodies(t *testing.T) {
 	node := c.nodes[1]
 	for seed := range bodyCount {
 		value := newBody(seed, bodyBytes)
-		c.putKey(value.Hash.String(), value, 2, 3)
-		node.Reconciler.QueueRestore(value.Hash, assumedBodySize)
+		c.putKey(value.StorageID.String(), value, 2, 3)
+		node.Reconciler.QueueRestore(value.StorageID, assumedBodySize)
 	}
 	last := newBody(bodyCount, 1)
 	c.putKey("last", last, 2, 3)
@@ -23,7 +23,7 @@ func TestRestoreIsChargedTheRealSizeOfItsBodies(t *testing.T) {
 	c.setSettings(&wire.Settings{RepairBytesPerSecond: bodyBytes})
 	startTime := c.now
 	require.True(t, node.Reconciler.RunRestores(t.Context()))
-	node.Reconciler.QueueRestore(last.Hash, assumedBodySize)
+	node.Reconciler.QueueRestore(last.StorageID, assumedBodySize)
 	require.True(t, node.Reconciler.RunRestores(t.Context()))
 	require.Len(t, node.store.bodies, bodyCount+1)
 	require.InDelta(t, bodyCount, c.now.Sub(startTime).Seconds(), 1)

@@ -133,10 +133,10 @@ func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, 
 	return p, nil
 }
 
-func (p *process) restoreCorruptCopy(hash body.Hash) {
+func (p *process) restoreCorruptCopy(id body.StorageID) {
 	// A copy that is dropped while the store opens is found by the reconciliation that follows every start.
 	if p.service != nil {
-		p.service.Reconciler.QueueRestore(hash, assumedBodySize)
+		p.service.Reconciler.QueueRestore(id, assumedBodySize)
 		p.restoreSignal.Notify()
 	}
 }

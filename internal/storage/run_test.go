@@ -187,12 +187,12 @@ func (n *runningNode) storeBody(value segment.Body) {
 	request := &wire.StoreBodiesRequest{Items: []*wire.StoreItem{newItem(value, current.Epoch)}}
 	response, _, err := wire.StoreBodies.Exchange(f.t.Context(), f.gateway, n.getTarget(), request, [][]byte{value.Data})
 	require.NoError(f.t, err)
-	claim := receipt.Claim{Incarnation: current.Nodes[n.id].Incarnation, Hash: value.Hash, Size: uint32(len(value.Data)), Epoch: current.Epoch}
+	claim := receipt.Claim{Incarnation: current.Nodes[n.id].Incarnation, StorageID: value.StorageID, Size: uint32(len(value.Data)), Epoch: current.Epoch}
 	require.True(f.t, receipt.NewVerifier(f.authority.ReceiptMasterKey).Verify(n.id, claim, response.Results[0].Signature))
 }
 
-func (n *runningNode) fetchBody(hash body.Hash) []byte {
-	_, data, err := wire.FetchBodies.Exchange(n.control.t.Context(), n.control.gateway, n.getTarget(), &wire.FetchBodiesRequest{Hashes: hash[:]}, nil)
+func (n *runningNode) fetchBody(id body.StorageID) []byte {
+	_, data, err := wire.FetchBodies.Exchange(n.control.t.Context(), n.control.gateway, n.getTarget(), &wire.FetchBodiesRequest{StorageIds: id[:]}, nil)
 	require.NoError(n.control.t, err)
 	return data
 }
@@ -217,7 +217,7 @@ func (n *runningNode) corruptCopy(value segment.Body) {
 			return
 		}
 	}
-	t.Fatalf("no file in %s contains body %s", n.directory, value.Hash)
+	t.Fatalf("no file in %s contains body %s", n.directory, value.StorageID)
 }
 
 func TestNodeServesOnlyAfterRegistrationAndRegistersAgain(t *testing.T) {
@@ -238,21 +238,21 @@ func TestNodeServesOnlyAfterRegistrationAndRegistersAgain(t *testing.T) {
 	f.publishDelta(&wire.MapDelta{Nodes: []*wire.Node{{Id: started.id}}})
 	require.Eventually(t, func() bool { return started.getTarget() == target }, waitTimeout, pollInterval)
 	started.storeBody(value)
-	require.Equal(t, value.Data, started.fetchBody(value.Hash))
+	require.Equal(t, value.Data, started.fetchBody(value.StorageID))
 	metrics, err := wire.GetDiagnostics.Call(t.Context(), f.gateway, target, &wire.DiagnosticsRequest{Target: "/metrics"})
 	require.NoError(t, err)
 	require.Contains(t, string(metrics.Body), `certkv_storage_store_results_total{status="stored"} 1`)
 }
 
 func TestCorruptCopyIsRestored(t *testing.T) {
-	for name, findCorruption := range map[string]func(*runningNode, body.Hash){
-		"found by a read": func(n *runningNode, hash body.Hash) { require.Empty(n.control.t, n.fetchBody(hash)) },
-		"found by VerifyBody": func(n *runningNode, hash body.Hash) {
-			response, err := wire.VerifyBody.Call(context.Background(), n.control.gateway, n.getTarget(), &wire.VerifyBodyRequest{Hash: hash[:]})
+	for name, findCorruption := range map[string]func(*runningNode, body.StorageID){
+		"found by a read": func(n *runningNode, id body.StorageID) { require.Empty(n.control.t, n.fetchBody(id)) },
+		"found by VerifyBody": func(n *runningNode, id body.StorageID) {
+			response, err := wire.VerifyBody.Call(context.Background(), n.control.gateway, n.getTarget(), &wire.VerifyBodyRequest{StorageId: id[:]})
 			require.NoError(n.control.t, err)
 			require.False(n.control.t, response.IsIntact)
 		},
-		"found by the scrubber": func(n *runningNode, _ body.Hash) {
+		"found by the scrubber": func(n *runningNode, _ body.StorageID) {
 			n.control.publishDelta(&wire.MapDelta{Settings: &wire.Settings{ReconcileIntervalMs: 1}})
 		},
 	} {
@@ -264,9 +264,9 @@ func TestCorruptCopyIsRestored(t *testing.T) {
 				started.storeBody(value)
 			}
 			nodes[0].corruptCopy(value)
-			findCorruption(nodes[0], value.Hash)
+			findCorruption(nodes[0], value.StorageID)
 			f.waitForStats(nodes[0].id, func(stats *wire.StorageStats) bool { return stats.RepairedBodies == 1 })
-			require.Equal(t, value.Data, nodes[0].fetchBody(value.Hash))
+			require.Equal(t, value.Data, nodes[0].fetchBody(value.StorageID))
 		})
 	}
 }
@@ -281,13 +281,13 @@ func TestOrdersRepairCollectAndCompact(t *testing.T) {
 	}
 	epochFloor := f.publishDelta(&wire.MapDelta{})
 	f.runLocked(func() {
-		f.references = slices.Concat(live.Hash[:], []byte{0, 0, 0, 200})
+		f.references = slices.Concat(live.StorageID[:], []byte{0, 0, 0, 200})
 		f.orders = []*wire.ReconcileOrder{{Prefix: body.Prefix{}.Encode(), MinEpochFloor: epochFloor}}
 	})
 	f.waitForStats(nodes[1].id, func(stats *wire.StorageStats) bool { return stats.RepairedBodies == 1 })
 	f.waitForStats(nodes[0].id, func(stats *wire.StorageStats) bool { return stats.BodyCount == 1 && stats.DiskBytes < 8<<20 })
 	for _, started := range nodes {
-		require.Equal(t, live.Data, started.fetchBody(live.Hash))
+		require.Equal(t, live.Data, started.fetchBody(live.StorageID))
 	}
 }
 
@@ -307,7 +307,7 @@ func TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence(t *testing.T) {
 		f.runLocked(func() { hasReported = f.hasReportedByNodeID[restarted.id] })
 		return hasReported
 	}, waitTimeout, pollInterval)
-	require.Equal(t, value.Data, restarted.fetchBody(value.Hash))
+	require.Equal(t, value.Data, restarted.fetchBody(value.StorageID))
 
 	f.runLocked(func() { f.heldEpochFloor = 0 })
 	epochFloor := f.publishDelta(&wire.MapDelta{})
@@ -324,7 +324,7 @@ func TestShutdownFinishesRequests(t *testing.T) {
 	const requestCount = 8
 	results := make(chan error, requestCount)
 	for range requestCount {
-		wire.FetchBodies.Start(f.gateway, started.getTarget(), &wire.FetchBodiesRequest{Hashes: value.Hash[:]}, nil, waitTimeout,
+		wire.FetchBodies.Start(f.gateway, started.getTarget(), &wire.FetchBodiesRequest{StorageIds: value.StorageID[:]}, nil, waitTimeout,
 			func(_ *wire.FetchBodiesResponse, err error) { results <- err })
 	}
 	require.NoError(t, <-results)

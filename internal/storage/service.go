@@ -34,15 +34,15 @@ const (
 // BodyStore holds the node's copies. *segment.Store implements it.
 type BodyStore interface {
 	reconcile.Store
-	ReceiveBody(source io.Reader, size int, expected body.Hash) (segment.Body, error)
+	ReceiveBody(source io.Reader, size int, expected body.StorageID) (segment.Body, error)
 	// Put returns nil only when every body is fsynced.
 	Put(bodies []segment.Body) error
-	Size(hash body.Hash) (size int, found bool)
+	Size(id body.StorageID) (size int, found bool)
 	// Read returns a slice from buffer.Get. It drops a copy that fails its checksum.
-	Read(hash body.Hash) ([]byte, error)
-	ReadForRepair(hash body.Hash) ([]byte, error)
+	Read(id body.StorageID) ([]byte, error)
+	ReadForRepair(id body.StorageID) ([]byte, error)
 	// Verify re-hashes a copy, and drops it if it is corrupt.
-	Verify(hash body.Hash) (size int, err error)
+	Verify(id body.StorageID) (size int, err error)
 }
 
 // ServiceConfig holds the dependencies of a Service. All but AsyncStore, CacheBytes and CPUThrottle are required.
@@ -117,20 +117,20 @@ func (s *Service) checkRead(err error) bool {
 
 // VerifyBody reports whether the node has a copy that matches its hash.
 func (s *Service) VerifyBody(ctx context.Context, request *wire.VerifyBodyRequest) (*wire.VerifyBodyResponse, error) {
-	hash, err := body.HashFromBytes(request.Hash)
+	id, err := body.StorageIDFromBytes(request.StorageId)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
 	if request.WasCorrupt {
 		s.cache.entries.Clear() // The damage may be in memory.
 	}
-	size, _ := s.config.Store.Size(hash)
+	size, _ := s.config.Store.Size(id)
 	memory, err := s.acquireMemory(ctx, size)
 	if err != nil {
 		return nil, err
 	}
 	defer memory.Release(int64(size))
-	_, err = s.config.Store.Verify(hash)
+	_, err = s.config.Store.Verify(id)
 	return &wire.VerifyBodyResponse{IsIntact: s.checkRead(err)}, nil
 }
 

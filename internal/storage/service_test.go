@@ -33,21 +33,21 @@ func TestStoreBodiesJudgesEachItem(t *testing.T) {
 		newItem(existing, epoch), newItem(corrupt, epoch), newItem(absent, 1), newItem(added, epoch-1),
 		newItem(absent, epoch), newItem(empty, epoch), newItem(existing, epoch),
 	}
-	items[0].IsRenewal, items[4].IsRenewal, items[6].IsRenewal, items[6].Size = true, true, true, 11
+	items[0].IsReverification, items[4].IsReverification, items[6].IsReverification, items[6].Size = true, true, true, 11
 	response, err := c.nodes[1].serveStore(t.Context(), &wire.StoreBodiesRequest{Items: items}, slices.Concat(corrupt.Data, absent.Data, added.Data))
 	require.NoError(t, err)
 	require.Equal(t, epoch, response.MapEpoch)
 	for index, expected := range []wire.StoreStatus{statusStored, statusFailed, statusStale, statusStored, statusAbsent, statusStored, statusAbsent} {
 		result, item := response.Results[index], items[index]
 		require.Equal(t, expected, result.Status, "item %d", index)
-		signature := receipt.NewSigner([]byte{1}).Sign(receipt.Claim{Incarnation: 1, Hash: body.Hash(item.Hash), Size: item.Size, Epoch: item.Epoch})
+		signature := receipt.NewSigner([]byte{1}).Sign(receipt.Claim{Incarnation: 1, StorageID: body.StorageID(item.StorageId), Size: item.Size, Epoch: item.Epoch})
 		if expected == statusStored {
 			require.Equal(t, signature[:], result.Signature, "item %d", index)
 		} else {
 			require.Empty(t, result.Signature, "item %d", index)
 		}
 	}
-	require.Equal(t, map[body.Hash][]byte{existing.Hash: existing.Data, added.Hash: added.Data, empty.Hash: {}}, c.nodes[1].store.bodies)
+	require.Equal(t, map[body.StorageID][]byte{existing.StorageID: existing.Data, added.StorageID: added.Data, empty.StorageID: {}}, c.nodes[1].store.bodies)
 }
 
 func TestStoreBodiesRequiresMembershipAtTheItemsEpoch(t *testing.T) {
@@ -102,13 +102,13 @@ func TestMalformedRequestsAreInvalid(t *testing.T) {
 		_, err := node.serveStore(t.Context(), &wire.StoreBodiesRequest{Items: []*wire.StoreItem{item}}, attachment)
 		return err
 	}
-	_, _, fetchErr := node.FetchBodies(t.Context(), &wire.FetchBodiesRequest{Hashes: value.Hash[1:]})
+	_, _, fetchErr := node.FetchBodies(t.Context(), &wire.FetchBodiesRequest{StorageIds: value.StorageID[1:]})
 	_, verifyErr := node.VerifyBody(t.Context(), &wire.VerifyBodyRequest{})
 	for _, err := range []error{
 		storeItem(newItem(value, 1), value.Data[1:]),
 		storeItem(newItem(value, 1), make([]byte, 11)),
-		storeItem(&wire.StoreItem{Hash: value.Hash[1:]}, nil),
-		storeItem(&wire.StoreItem{Hash: value.Hash[:], Size: body.MaxSize + 1, IsRenewal: true}, nil),
+		storeItem(&wire.StoreItem{StorageId: value.StorageID[1:]}, nil),
+		storeItem(&wire.StoreItem{StorageId: value.StorageID[:], Size: body.MaxSize + 1, IsReverification: true}, nil),
 		fetchErr, verifyErr,
 	} {
 		require.Error(t, err)
@@ -120,10 +120,10 @@ func TestMalformedRequestsAreInvalid(t *testing.T) {
 func TestFetchBodiesBoundsResponseAndMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newTestCluster(t, 3).nodes[1]
-		large, small, absent := body.Hash{1}, body.Hash{2}, body.Hash{3}
+		large, small, absent := body.StorageID{1}, body.StorageID{2}, body.StorageID{3}
 		node.store.bodies[large], node.store.bodies[small] = make([]byte, 20<<20), []byte("small")
 		fetchBodies := func(hashes ...[]byte) (*wire.FetchBodiesResponse, Attachments, error) {
-			return node.FetchBodies(t.Context(), &wire.FetchBodiesRequest{Hashes: slices.Concat(hashes...)})
+			return node.FetchBodies(t.Context(), &wire.FetchBodiesRequest{StorageIds: slices.Concat(hashes...)})
 		}
 		require.True(t, node.largeResponseMemory.TryAcquire(largeResponseMemory-maxResponseBytes))
 		response, attachments, err := fetchBodies(large[:], absent[:], large[:], small[:])

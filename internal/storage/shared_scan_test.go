@@ -61,8 +61,8 @@ func TestSharedScanDeletesAndReportsUnderItsOwnFence(t *testing.T) {
 	require.Positive(t, lister.sharedCount)
 	require.True(t, isDone(report))
 	require.Equal(t, sharedFloor, report.EpochFloor)
-	require.True(t, c.nodes[1].store.Has(value.Hash))
-	require.False(t, c.nodes[1].store.Has(garbage.Hash))
+	require.True(t, c.nodes[1].store.Has(value.StorageID))
+	require.False(t, c.nodes[1].store.Has(garbage.StorageID))
 }
 
 func TestSharedScanDoesNotDeleteWhatANewerListBrought(t *testing.T) {
@@ -76,7 +76,7 @@ func TestSharedScanDoesNotDeleteWhatANewerListBrought(t *testing.T) {
 			c.doublePlacementGroups()
 		}
 		require.NotEmpty(t, c.nodes[1].runSharedOrders(c.current.EpochFloor, true))
-		require.True(t, c.nodes[1].store.Has(value.Hash))
+		require.True(t, c.nodes[1].store.Has(value.StorageID))
 	}
 }
 

@@ -17,7 +17,7 @@ func TestRepairFinishesFromSlowDisks(t *testing.T) {
 			c := newTestCluster(t, 3)
 			for seed := range test.bodyCount {
 				value := newBody(seed, 200)
-				c.putKey(value.Hash.String(), value, 1, 2)
+				c.putKey(value.StorageID.String(), value, 1, 2)
 			}
 			for _, nodeID := range []uint32{1, 2} {
 				c.nodes[nodeID].store.onRead = func() { c.now = c.now.Add(test.readDelay) }

@@ -9,8 +9,8 @@ import (
 	"github.com/corvane/certkv/internal/storage/segment"
 )
 
-// Upload is a valid item of a StoreBodies request. Unless it is a renewal, it has either a body that
-// matched the item's hash or a hashErr.
+// Upload is a valid item of a StoreBodies request. Unless it is a reverification, it has either a body that
+// matched its storage id or a hashErr.
 type Upload struct {
 	*wire.StoreItem
 	verified segment.Body
@@ -28,10 +28,10 @@ func (s *Service) ReadUploads(request *wire.StoreBodiesRequest, attachment rpc.S
 	for index, item := range request.Items {
 		upload := &uploads[index]
 		upload.StoreItem, upload.unregisteredIncarnation = item, request.UnregisteredIncarnation
-		if item.IsRenewal {
+		if item.IsReverification {
 			continue
 		}
-		upload.verified, upload.hashErr = s.config.Store.ReceiveBody(attachment, int(item.Size), body.Hash(item.Hash))
+		upload.verified, upload.hashErr = s.config.Store.ReceiveBody(attachment, int(item.Size), body.StorageID(item.StorageId))
 		if upload.hashErr != nil && !errors.Is(upload.hashErr, body.ErrCorrupt) {
 			ReleaseUploads(uploads)
 			return nil, upload.hashErr
@@ -50,11 +50,11 @@ func ReleaseUploads(uploads []Upload) {
 func validateItems(items []*wire.StoreItem, attachmentSize int) error {
 	byteCount := 0
 	for index, item := range items {
-		if len(item.Hash) != body.HashSize || item.Size > body.MaxSize {
-			return rpc.Errorf(rpc.CodeInvalid, "item %d has a hash of %d bytes and size %d; expected %d bytes and at most %d",
-				index, len(item.Hash), item.Size, body.HashSize, body.MaxSize)
+		if len(item.StorageId) != body.StorageIDSize || item.Size > body.MaxSize {
+			return rpc.Errorf(rpc.CodeInvalid, "item %d has a storage_id of %d bytes and size %d; expected %d bytes and at most %d",
+				index, len(item.StorageId), item.Size, body.StorageIDSize, body.MaxSize)
 		}
-		if !item.IsRenewal {
+		if !item.IsReverification {
 			byteCount += int(item.Size)
 		}
 	}

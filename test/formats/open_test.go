@@ -70,7 +70,7 @@ func checkBodies(t *testing.T, f *fixture, options segment.Options) {
 		for key, entry := range tenant.Entries {
 			hash, err := hex.DecodeString(entry.Hash)
 			require.NoError(t, err)
-			value, err := store.Read(body.Hash(hash))
+			value, err := store.Read(body.StorageID(hash))
 			require.NoError(t, err, key)
 			require.Equal(t, body.Hash(hash), body.Sum(value), key)
 		}

@@ -56,7 +56,7 @@ var defects = []defect{
 	},
 	{
 		name: "acknowledgement on one copy", scenario: "TestOneStorageDomainAcknowledgesNoPut", expected: []history.Promise{history.PromiseCopies},
-		substitutions: []substitution{{"cluster/clustermap/map.go", "MinDomainCount = 2", "MinDomainCount = 1"}},
+		substitutions: []substitution{{"cluster/body/redundancy.go", "DurableCount: 2", "DurableCount: 1"}},
 	},
 	{
 		name: "skipped rejoin", scenario: "TestForgetfulVoterJoinsStaleMinority/rollback", expected: []history.Promise{history.PromiseDurable},
@@ -87,7 +87,7 @@ var defects = []defect{
 	},
 	{
 		name: "collection without pins", scenario: "TestCollectionKeepsPinnedBodies", expected: lostBody,
-		substitutions: []substitution{{"storage/pin/table.go", "if s.getEpoch(&hash) < minEpoch && ", "if "}},
+		substitutions: []substitution{{"storage/pin/table.go", "if s.getEpoch(&id) < minEpoch && ", "if "}},
 	},
 	{
 		name: "commit below the epoch floor", scenario: "TestCollectionBetweenStoreAndCommit", expected: lostBody,

@@ -89,7 +89,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"pins of puts in flight", "storage", "TestCollectionKeepsCommittedCopy",
-		substitution{"storage/pin/table.go", "if s.getEpoch(&hash) < minEpoch && ", "if "},
+		substitution{"storage/pin/table.go", "if s.getEpoch(&id) < minEpoch && ", "if "},
 	},
 	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
@@ -125,7 +125,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"confirmation of drops", "storage", "TestMapOfDamagedRootReplicaDropsNoPlacementGroup",
-		substitution{"storage/reconcile/drop.go", "if len(hashes) > 0 {", "if false {"},
+		substitution{"storage/reconcile/drop.go", "if len(ids) > 0 {", "if false {"},
 	},
 	{
 		"comparison of exported heads", "control/index", "TestFollowerRefusesOnlyTheExportOfADamagedLeader",

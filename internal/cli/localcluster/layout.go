@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cli/deployment"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/control"
@@ -60,9 +61,9 @@ func (o Options) validate() error {
 		name                    string
 		value, minimum, maximum int
 	}{
-		{"domains", o.DomainCount, clustermap.CopyCount, maxDomainCount},
-		{"control-nodes", o.ControlNodeCount, clustermap.CopyCount, maxNodesPerRole},
-		{"storage-nodes", o.StorageNodeCount, clustermap.CopyCount, maxNodesPerRole},
+		{"domains", o.DomainCount, body.Replication.MemberCount, maxDomainCount},
+		{"control-nodes", o.ControlNodeCount, clustermap.MinControlDomainCount, maxNodesPerRole},
+		{"storage-nodes", o.StorageNodeCount, body.Replication.MemberCount, maxNodesPerRole},
 		{"gateways", o.GatewayCount, 1, portsPerCluster},
 		{"port", o.Port, 1, maxPort - max(nodePortOffset, o.GatewayCount)},
 	} {

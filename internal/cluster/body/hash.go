@@ -2,11 +2,9 @@
 package body
 
 import (
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"math/bits"
 
 	"lukechampine.com/blake3"
 )
@@ -21,7 +19,7 @@ const (
 // ErrCorrupt reports bytes that do not match their hash.
 var ErrCorrupt = errors.New("corrupt body")
 
-// Hash is the BLAKE3-256 digest that names a body.
+// Hash is the BLAKE3-256 digest of a value. Clients see it, and gateways verify it.
 type Hash [HashSize]byte
 
 // Sum returns the hash of data.
@@ -63,41 +61,3 @@ func ParseHash(text string) (Hash, error) {
 
 // String returns the hash in hexadecimal, as b3sum prints it.
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
-
-// Prefix is the set of hashes that share their first Length bits. It names a placement group.
-type Prefix struct {
-	Value  uint32 // the shared bits, right-aligned
-	Length uint8  // 0 to MaxPrefixLength
-}
-
-// MaxPrefixLength is the largest Prefix.Length.
-const MaxPrefixLength = 24
-
-// Prefix returns the first length bits of the hash.
-func (h Hash) Prefix(length uint8) Prefix {
-	return Prefix{Value: uint32(uint64(binary.BigEndian.Uint32(h[:])) >> (32 - length)), Length: length}
-}
-
-// Contains reports whether hash starts with the prefix.
-func (p Prefix) Contains(hash Hash) bool { return hash.Prefix(p.Length) == p }
-
-// FirstHash returns the lowest hash that starts with the prefix.
-func (p Prefix) FirstHash() (hash Hash) {
-	binary.BigEndian.PutUint32(hash[:], uint32(uint64(p.Value)<<(32-p.Length)))
-	return hash
-}
-
-// Encode returns the wire form of the prefix: Value behind a leading 1 bit that marks Length.
-func (p Prefix) Encode() uint32 { return 1<<p.Length | p.Value }
-
-// DecodePrefix reverses Prefix.Encode.
-func DecodePrefix(encoded uint32) (Prefix, error) {
-	length := bits.Len32(encoded) - 1
-	if length < 0 || length > MaxPrefixLength {
-		return Prefix{}, fmt.Errorf("encoded prefix %#x has length %d, expected 0 to %d", encoded, length, MaxPrefixLength)
-	}
-	return Prefix{Value: encoded &^ (1 << length), Length: uint8(length)}, nil
-}
-
-// String returns the prefix in the form "1a4/10": the hexadecimal value and the length in bits.
-func (p Prefix) String() string { return fmt.Sprintf("%x/%d", p.Value, p.Length) }

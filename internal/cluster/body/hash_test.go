@@ -23,13 +23,13 @@ func TestSumMatchesBLAKE3AtEveryWriteBoundary(t *testing.T) {
 
 func TestPrefixContainsItsHashesAndSurvivesEncoding(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		hash := Sum(rapid.SliceOf(rapid.Byte()).Draw(t, "data"))
-		prefix := hash.Prefix(rapid.Uint8Range(0, MaxPrefixLength).Draw(t, "length"))
+		id := ComputeStorageID(rapid.SliceOf(rapid.Byte()).Draw(t, "data"))
+		prefix := id.Prefix(rapid.Uint8Range(0, MaxPrefixLength).Draw(t, "length"))
 		decoded, err := DecodePrefix(prefix.Encode())
 		require.NoError(t, err)
 		require.Equal(t, prefix, decoded)
-		require.True(t, prefix.Contains(hash) && prefix.Contains(prefix.FirstHash()))
-		require.LessOrEqual(t, prefix.FirstHash().String(), hash.String())
+		require.True(t, prefix.Contains(id) && prefix.Contains(prefix.GetFirstID()))
+		require.LessOrEqual(t, prefix.GetFirstID().String(), id.String())
 	})
 }
 

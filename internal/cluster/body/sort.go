@@ -7,14 +7,14 @@ import (
 	"slices"
 )
 
-// SortByHash returns items in the order of their hashes, which must share their first prefixLength bits, at most 32.
-// Hashes are uniform, so a counting sort by the next bits leaves buckets of a few items. It calls onStep once per item
+// SortByID returns items in the order of their storage ids, which must share their first prefixLength bits, at most 32.
+// Ids are uniform, so a counting sort by the next bits leaves buckets of a few items. It calls onStep once per item
 // in each of its two passes, and for each comparison.
-func SortByHash[T any](items []T, prefixLength uint8, getHash func(*T) *Hash, onStep func()) []T {
+func SortByID[T any](items []T, prefixLength uint8, getID func(*T) *StorageID, onStep func()) []T {
 	bucketBits := bits.Len(uint(len(items) / 2))
 	getBucket := func(item *T) uint64 {
 		onStep()
-		return binary.BigEndian.Uint64(getHash(item)[:]) << prefixLength >> (64 - bucketBits)
+		return binary.BigEndian.Uint64(getID(item)[:]) << prefixLength >> (64 - bucketBits)
 	}
 	ends := make([]int32, 1<<bucketBits+1) // Each holds the start of its bucket until the items are distributed.
 	for index := range items {
@@ -33,7 +33,7 @@ func SortByHash[T any](items []T, prefixLength uint8, getHash func(*T) *Hash, on
 	compare := func(a, b T) int {
 		onStep()
 		left, right = a, b
-		return bytes.Compare(getHash(&left)[:], getHash(&right)[:])
+		return bytes.Compare(getID(&left)[:], getID(&right)[:])
 	}
 	start := int32(0)
 	for _, end := range ends {

@@ -19,10 +19,8 @@ import (
 const (
 	// RootGroupID is the id of the root group.
 	RootGroupID = 1
-	// CopyCount is the number of members of a placement group.
-	CopyCount = 3
-	// MinDomainCount is the number of failure domains that must hold a body before its head commits.
-	MinDomainCount = 2
+	// MinControlDomainCount is the number of failure domains over which voters outlast the loss of one.
+	MinControlDomainCount = 3
 )
 
 // Map is one epoch of the cluster map. Neither it nor its records are ever modified. The zero Map, with
@@ -142,11 +140,11 @@ func selectChanged[R record](records map[uint32]R, baseEpoch uint64) (changed []
 }
 
 // FindPlacementGroup returns the placement group of hash, or nil in a map that has none yet.
-func (m *Map) FindPlacementGroup(hash body.Hash) *wire.PlacementGroup {
+func (m *Map) FindPlacementGroup(id body.StorageID) *wire.PlacementGroup {
 	if len(m.PlacementGroups) == 0 {
 		return nil
 	}
-	return m.PlacementGroups[hash.Prefix(m.PrefixLength).Value]
+	return m.PlacementGroups[id.Prefix(m.PrefixLength).Value]
 }
 
 // FindIndexGroup returns the group to which indexKey is routed, or 0 in a map that has no routes yet.

@@ -22,7 +22,7 @@ const (
 // Claim is what a receipt states. The key identifies the node.
 type Claim struct {
 	Incarnation uint64
-	Hash        body.Hash
+	StorageID   body.StorageID
 	Size        uint32
 	Epoch       uint64
 }
@@ -51,7 +51,7 @@ func NewSigner(nodeKey []byte) *Signer {
 func (s *Signer) Sign(claim Claim) [SignatureSize]byte {
 	state := s.states.Get().(*signerState)
 	message := state.scratch
-	message = append(message, claim.Hash[:]...)
+	message = append(message, claim.StorageID[:]...)
 	message = binary.BigEndian.AppendUint64(message, claim.Incarnation)
 	message = binary.BigEndian.AppendUint64(message, claim.Epoch)
 	message = binary.BigEndian.AppendUint32(message, claim.Size)

@@ -130,15 +130,17 @@ func (WriteStatus) EnumDescriptor() ([]byte, []int) {
 }
 
 type Head struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Version     uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Hash        []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Size        uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	ContentType string                 `protobuf:"bytes,4,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
-	Metadata    []byte                 `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The digest of the value. While a head has no field for the storage id, that equals the hash.
+	Hash        []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Size        uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	ContentType string `protobuf:"bytes,4,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
+	Metadata    []byte `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// Unix milliseconds of group time; 0 if the key does not expire.
-	ExpiresAtMs int64    `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Witnesses   []uint32 `protobuf:"varint,7,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	ExpiresAtMs int64 `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The storage nodes whose receipts certified the body.
+	ReceiptNodeIds []uint32 `protobuf:"varint,7,rep,packed,name=receipt_node_ids,json=receiptNodeIds,proto3" json:"receipt_node_ids,omitempty"`
 	// For a key that was put with a TTL: the group's elapsed time at which that ends.
 	ElapsedExpiryMs int64 `protobuf:"varint,8,opt,name=elapsed_expiry_ms,json=elapsedExpiryMs,proto3" json:"elapsed_expiry_ms,omitempty"`
 	// What the key, content_type and metadata count against the quota. It is 0 in a head that format 1 wrote.
@@ -223,9 +225,9 @@ func (x *Head) GetExpiresAtMs() int64 {
 	return 0
 }
 
-func (x *Head) GetWitnesses() []uint32 {
+func (x *Head) GetReceiptNodeIds() []uint32 {
 	if x != nil {
-		return x.Witnesses
+		return x.ReceiptNodeIds
 	}
 	return nil
 }
@@ -1169,7 +1171,7 @@ func (x *ListReferencesRequest) GetMinSharedFloor() uint64 {
 
 type ListReferencesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One per prefix: distinct references in hash order, each a 32-byte hash and a 4-byte big-endian size.
+	// One per prefix: distinct references in order, each a 32-byte storage id and a 4-byte big-endian size.
 	// The group may answer only the first prefixes, at least one, to bound the reply.
 	References [][]byte `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`
 	EpochFloor uint64   `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
@@ -1303,7 +1305,7 @@ func (x *RaiseEpochFloorRequest) GetRequiredFloor() uint64 {
 type FindKeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Hashes        [][]byte               `protobuf:"bytes,2,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	StorageIds    [][]byte               `protobuf:"bytes,2,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1346,9 +1348,9 @@ func (x *FindKeysRequest) GetGroupId() uint32 {
 	return 0
 }
 
-func (x *FindKeysRequest) GetHashes() [][]byte {
+func (x *FindKeysRequest) GetStorageIds() [][]byte {
 	if x != nil {
-		return x.Hashes
+		return x.StorageIds
 	}
 	return nil
 }
@@ -1363,7 +1365,7 @@ func (x *FindKeysRequest) GetLimit() uint32 {
 type FindKeysResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Hashes        [][]byte               `protobuf:"bytes,2,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	StorageIds    [][]byte               `protobuf:"bytes,2,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,9 +1407,9 @@ func (x *FindKeysResponse) GetKeys() [][]byte {
 	return nil
 }
 
-func (x *FindKeysResponse) GetHashes() [][]byte {
+func (x *FindKeysResponse) GetStorageIds() [][]byte {
 	if x != nil {
-		return x.Hashes
+		return x.StorageIds
 	}
 	return nil
 }
@@ -1915,15 +1917,15 @@ var File_internal_cluster_wire_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/witness.proto\"\xef\x02\n" +
+	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/witness.proto\"\xfb\x02\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12!\n" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12\x1a\n" +
 	"\bmetadata\x18\x05 \x01(\fR\bmetadata\x12\"\n" +
-	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12\x1c\n" +
-	"\twitnesses\x18\a \x03(\rR\twitnesses\x12*\n" +
+	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12(\n" +
+	"\x10receipt_node_ids\x18\a \x03(\rR\x0ereceiptNodeIds\x12*\n" +
 	"\x11elapsed_expiry_ms\x18\b \x01(\x03R\x0felapsedExpiryMs\x12'\n" +
 	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\x12,\n" +
 	"\x12earliest_expiry_ms\x18\x0e \x01(\x03R\x10earliestExpiryMs\x12!\n" +
@@ -2014,14 +2016,16 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
 	"epochFloor\x12%\n" +
-	"\x0erequired_floor\x18\x0e \x01(\x04R\rrequiredFloor\"Z\n" +
+	"\x0erequired_floor\x18\x0e \x01(\x04R\rrequiredFloor\"c\n" +
 	"\x0fFindKeysRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
-	"\x06hashes\x18\x02 \x03(\fR\x06hashes\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\">\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
+	"\vstorage_ids\x18\x02 \x03(\fR\n" +
+	"storageIds\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"G\n" +
 	"\x10FindKeysResponse\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06hashes\x18\x02 \x03(\fR\x06hashes\"L\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1f\n" +
+	"\vstorage_ids\x18\x02 \x03(\fR\n" +
+	"storageIds\"L\n" +
 	"\x12PurgeTenantRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x06R\btenantId\"K\n" +

@@ -40,7 +40,7 @@ type Write struct {
 	ExpiresAtMs            int64                  `protobuf:"varint,12,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	Epoch                  uint64                 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Receipts               []*Receipt             `protobuf:"bytes,14,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	IsRenewal              bool                   `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsExpiryUpdate         bool                   `protobuf:"varint,30,opt,name=is_expiry_update,json=isExpiryUpdate,proto3" json:"is_expiry_update,omitempty"`
 	IsCopy                 bool                   `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	ContentId              []byte                 `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	IsClientRetry          bool                   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
@@ -193,9 +193,9 @@ func (x *Write) GetReceipts() []*Receipt {
 	return nil
 }
 
-func (x *Write) GetIsRenewal() bool {
+func (x *Write) GetIsExpiryUpdate() bool {
 	if x != nil {
-		return x.IsRenewal
+		return x.IsExpiryUpdate
 	}
 	return false
 }
@@ -338,7 +338,7 @@ type LoggedWrite struct {
 	DomainCount            uint32 `protobuf:"varint,11,opt,name=domain_count,json=domainCount,proto3" json:"domain_count,omitempty"`
 	IsMapBehind            bool   `protobuf:"varint,12,opt,name=is_map_behind,json=isMapBehind,proto3" json:"is_map_behind,omitempty"`
 	KeepUntilMs            int64  `protobuf:"varint,13,opt,name=keep_until_ms,json=keepUntilMs,proto3" json:"keep_until_ms,omitempty"`
-	IsRenewal              bool   `protobuf:"varint,30,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsExpiryUpdate         bool   `protobuf:"varint,30,opt,name=is_expiry_update,json=isExpiryUpdate,proto3" json:"is_expiry_update,omitempty"`
 	IsCopy                 bool   `protobuf:"varint,45,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	ContentId              []byte `protobuf:"bytes,46,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	IsClientRetry          bool   `protobuf:"varint,47,opt,name=is_client_retry,json=isClientRetry,proto3" json:"is_client_retry,omitempty"`
@@ -470,9 +470,9 @@ func (x *LoggedWrite) GetKeepUntilMs() int64 {
 	return 0
 }
 
-func (x *LoggedWrite) GetIsRenewal() bool {
+func (x *LoggedWrite) GetIsExpiryUpdate() bool {
 	if x != nil {
-		return x.IsRenewal
+		return x.IsExpiryUpdate
 	}
 	return false
 }
@@ -523,7 +523,7 @@ var File_internal_cluster_wire_index_legacy_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_legacy_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/wire/index_legacy.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a#internal/cluster/wire/storage.proto\x1a#internal/cluster/wire/witness.proto\"\xa4\x06\n" +
+	"(internal/cluster/wire/index_legacy.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a#internal/cluster/wire/storage.proto\x1a#internal/cluster/wire/witness.proto\"\xaf\x06\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -543,9 +543,8 @@ const file_internal_cluster_wire_index_legacy_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\v \x01(\x03R\x05ttlMs\x12\"\n" +
 	"\rexpires_at_ms\x18\f \x01(\x03R\vexpiresAtMs\x12\x14\n" +
 	"\x05epoch\x18\r \x01(\x04R\x05epoch\x12+\n" +
-	"\breceipts\x18\x0e \x03(\v2\x0f.certkv.ReceiptR\breceipts\x12\x1d\n" +
-	"\n" +
-	"is_renewal\x18\x1e \x01(\bR\tisRenewal\x12\x17\n" +
+	"\breceipts\x18\x0e \x03(\v2\x0f.certkv.ReceiptR\breceipts\x12(\n" +
+	"\x10is_expiry_update\x18\x1e \x01(\bR\x0eisExpiryUpdate\x12\x17\n" +
 	"\ais_copy\x18- \x01(\bR\x06isCopy\x12\x1d\n" +
 	"\n" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +
@@ -558,7 +557,7 @@ const file_internal_cluster_wire_index_legacy_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.certkv.WriteR\x06writes\x129\n" +
 	"\rgateway_clock\x18U \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\x124\n" +
-	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xc5\x05\n" +
+	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xd0\x05\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -575,9 +574,8 @@ const file_internal_cluster_wire_index_legacy_proto_rawDesc = "" +
 	" \x01(\x04R\x05epoch\x12!\n" +
 	"\fdomain_count\x18\v \x01(\rR\vdomainCount\x12\"\n" +
 	"\ris_map_behind\x18\f \x01(\bR\visMapBehind\x12\"\n" +
-	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\x12\x1d\n" +
-	"\n" +
-	"is_renewal\x18\x1e \x01(\bR\tisRenewal\x12\x17\n" +
+	"\rkeep_until_ms\x18\r \x01(\x03R\vkeepUntilMs\x12(\n" +
+	"\x10is_expiry_update\x18\x1e \x01(\bR\x0eisExpiryUpdate\x12\x17\n" +
 	"\ais_copy\x18- \x01(\bR\x06isCopy\x12\x1d\n" +
 	"\n" +
 	"content_id\x18. \x01(\fR\tcontentId\x12&\n" +

@@ -37,7 +37,7 @@ func (m *Write) CloneVT() *Write {
 	r.TtlMs = m.TtlMs
 	r.ExpiresAtMs = m.ExpiresAtMs
 	r.Epoch = m.Epoch
-	r.IsRenewal = m.IsRenewal
+	r.IsExpiryUpdate = m.IsExpiryUpdate
 	r.IsCopy = m.IsCopy
 	r.IsClientRetry = m.IsClientRetry
 	r.IsFirstAttemptAnswered = m.IsFirstAttemptAnswered
@@ -136,7 +136,7 @@ func (m *LoggedWrite) CloneVT() *LoggedWrite {
 	r.DomainCount = m.DomainCount
 	r.IsMapBehind = m.IsMapBehind
 	r.KeepUntilMs = m.KeepUntilMs
-	r.IsRenewal = m.IsRenewal
+	r.IsExpiryUpdate = m.IsExpiryUpdate
 	r.IsCopy = m.IsCopy
 	r.IsClientRetry = m.IsClientRetry
 	r.IsFirstAttemptAnswered = m.IsFirstAttemptAnswered
@@ -241,7 +241,7 @@ func (this *Write) EqualVT(that *Write) bool {
 	if this.KeepUntilMs != that.KeepUntilMs {
 		return false
 	}
-	if this.IsRenewal != that.IsRenewal {
+	if this.IsExpiryUpdate != that.IsExpiryUpdate {
 		return false
 	}
 	if this.IsCopy != that.IsCopy {
@@ -368,7 +368,7 @@ func (this *LoggedWrite) EqualVT(that *LoggedWrite) bool {
 	if this.KeepUntilMs != that.KeepUntilMs {
 		return false
 	}
-	if this.IsRenewal != that.IsRenewal {
+	if this.IsExpiryUpdate != that.IsExpiryUpdate {
 		return false
 	}
 	if this.IsCopy != that.IsCopy {
@@ -488,9 +488,9 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.IsRenewal {
+	if m.IsExpiryUpdate {
 		i--
-		if m.IsRenewal {
+		if m.IsExpiryUpdate {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -780,9 +780,9 @@ func (m *LoggedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.IsRenewal {
+	if m.IsExpiryUpdate {
 		i--
-		if m.IsRenewal {
+		if m.IsExpiryUpdate {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -940,7 +940,7 @@ func (m *Write) SizeVT() (n int) {
 	if m.KeepUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepUntilMs))
 	}
-	if m.IsRenewal {
+	if m.IsExpiryUpdate {
 		n += 3
 	}
 	if m.IsCopy {
@@ -1048,7 +1048,7 @@ func (m *LoggedWrite) SizeVT() (n int) {
 	if m.KeepUntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepUntilMs))
 	}
-	if m.IsRenewal {
+	if m.IsExpiryUpdate {
 		n += 3
 	}
 	if m.IsCopy {
@@ -1513,7 +1513,7 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryUpdate", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1530,7 +1530,7 @@ func (m *Write) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.IsRenewal = bool(v != 0)
+			m.IsExpiryUpdate = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
@@ -2241,7 +2241,7 @@ func (m *LoggedWrite) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryUpdate", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2258,7 +2258,7 @@ func (m *LoggedWrite) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.IsRenewal = bool(v != 0)
+			m.IsExpiryUpdate = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
@@ -2844,7 +2844,7 @@ func (m *Write) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryUpdate", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2861,7 +2861,7 @@ func (m *Write) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.IsRenewal = bool(v != 0)
+			m.IsExpiryUpdate = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)
@@ -3559,7 +3559,7 @@ func (m *LoggedWrite) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryUpdate", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3576,7 +3576,7 @@ func (m *LoggedWrite) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.IsRenewal = bool(v != 0)
+			m.IsExpiryUpdate = bool(v != 0)
 		case 45:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCopy", wireType)

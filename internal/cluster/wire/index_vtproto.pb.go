@@ -45,10 +45,10 @@ func (m *Head) CloneVT() *Head {
 		copy(tmpBytes, rhs)
 		r.Metadata = tmpBytes
 	}
-	if rhs := m.Witnesses; rhs != nil {
+	if rhs := m.ReceiptNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
-		r.Witnesses = tmpContainer
+		r.ReceiptNodeIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -481,14 +481,14 @@ func (m *FindKeysRequest) CloneVT() *FindKeysRequest {
 	r := new(FindKeysRequest)
 	r.GroupId = m.GroupId
 	r.Limit = m.Limit
-	if rhs := m.Hashes; rhs != nil {
+	if rhs := m.StorageIds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
 			tmpBytes := make([]byte, len(v))
 			copy(tmpBytes, v)
 			tmpContainer[k] = tmpBytes
 		}
-		r.Hashes = tmpContainer
+		r.StorageIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -515,14 +515,14 @@ func (m *FindKeysResponse) CloneVT() *FindKeysResponse {
 		}
 		r.Keys = tmpContainer
 	}
-	if rhs := m.Hashes; rhs != nil {
+	if rhs := m.StorageIds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
 			tmpBytes := make([]byte, len(v))
 			copy(tmpBytes, v)
 			tmpContainer[k] = tmpBytes
 		}
-		r.Hashes = tmpContainer
+		r.StorageIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -744,11 +744,11 @@ func (this *Head) EqualVT(that *Head) bool {
 	if this.ExpiresAtMs != that.ExpiresAtMs {
 		return false
 	}
-	if len(this.Witnesses) != len(that.Witnesses) {
+	if len(this.ReceiptNodeIds) != len(that.ReceiptNodeIds) {
 		return false
 	}
-	for i, vx := range this.Witnesses {
-		vy := that.Witnesses[i]
+	for i, vx := range this.ReceiptNodeIds {
+		vy := that.ReceiptNodeIds[i]
 		if vx != vy {
 			return false
 		}
@@ -1325,11 +1325,11 @@ func (this *FindKeysRequest) EqualVT(that *FindKeysRequest) bool {
 	if this.GroupId != that.GroupId {
 		return false
 	}
-	if len(this.Hashes) != len(that.Hashes) {
+	if len(this.StorageIds) != len(that.StorageIds) {
 		return false
 	}
-	for i, vx := range this.Hashes {
-		vy := that.Hashes[i]
+	for i, vx := range this.StorageIds {
+		vy := that.StorageIds[i]
 		if string(vx) != string(vy) {
 			return false
 		}
@@ -1362,11 +1362,11 @@ func (this *FindKeysResponse) EqualVT(that *FindKeysResponse) bool {
 			return false
 		}
 	}
-	if len(this.Hashes) != len(that.Hashes) {
+	if len(this.StorageIds) != len(that.StorageIds) {
 		return false
 	}
-	for i, vx := range this.Hashes {
-		vy := that.Hashes[i]
+	for i, vx := range this.StorageIds {
+		vy := that.StorageIds[i]
 		if string(vx) != string(vy) {
 			return false
 		}
@@ -1692,14 +1692,14 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if len(m.Witnesses) > 0 {
+	if len(m.ReceiptNodeIds) > 0 {
 		var pksize2 int
-		for _, num := range m.Witnesses {
+		for _, num := range m.ReceiptNodeIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.Witnesses {
+		for _, num := range m.ReceiptNodeIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2766,11 +2766,11 @@ func (m *FindKeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.Hashes) > 0 {
-		for iNdEx := len(m.Hashes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Hashes[iNdEx])
-			copy(dAtA[i:], m.Hashes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hashes[iNdEx])))
+	if len(m.StorageIds) > 0 {
+		for iNdEx := len(m.StorageIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StorageIds[iNdEx])
+			copy(dAtA[i:], m.StorageIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageIds[iNdEx])))
 			i--
 			dAtA[i] = 0x12
 		}
@@ -2813,11 +2813,11 @@ func (m *FindKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Hashes) > 0 {
-		for iNdEx := len(m.Hashes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Hashes[iNdEx])
-			copy(dAtA[i:], m.Hashes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hashes[iNdEx])))
+	if len(m.StorageIds) > 0 {
+		for iNdEx := len(m.StorageIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StorageIds[iNdEx])
+			copy(dAtA[i:], m.StorageIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageIds[iNdEx])))
 			i--
 			dAtA[i] = 0x12
 		}
@@ -3353,9 +3353,9 @@ func (m *Head) SizeVT() (n int) {
 	if m.ExpiresAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
 	}
-	if len(m.Witnesses) > 0 {
+	if len(m.ReceiptNodeIds) > 0 {
 		l = 0
-		for _, e := range m.Witnesses {
+		for _, e := range m.ReceiptNodeIds {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -3774,8 +3774,8 @@ func (m *FindKeysRequest) SizeVT() (n int) {
 	if m.GroupId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
 	}
-	if len(m.Hashes) > 0 {
-		for _, b := range m.Hashes {
+	if len(m.StorageIds) > 0 {
+		for _, b := range m.StorageIds {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3799,8 +3799,8 @@ func (m *FindKeysResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Hashes) > 0 {
-		for _, b := range m.Hashes {
+	if len(m.StorageIds) > 0 {
+		for _, b := range m.StorageIds {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4198,7 +4198,7 @@ func (m *Head) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 						break
 					}
 				}
-				m.Witnesses = append(m.Witnesses, v)
+				m.ReceiptNodeIds = append(m.ReceiptNodeIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -4233,8 +4233,8 @@ func (m *Head) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Witnesses) == 0 {
-					m.Witnesses = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.ReceiptNodeIds) == 0 {
+					m.ReceiptNodeIds = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -4252,10 +4252,10 @@ func (m *Head) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 							break
 						}
 					}
-					m.Witnesses = append(m.Witnesses, v)
+					m.ReceiptNodeIds = append(m.ReceiptNodeIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptNodeIds", wireType)
 			}
 		case 8:
 			if wireType != 0 {
@@ -7129,7 +7129,7 @@ func (m *FindKeysRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageIds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -7156,8 +7156,8 @@ func (m *FindKeysRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hashes = append(m.Hashes, make([]byte, postIndex-iNdEx))
-			copy(m.Hashes[len(m.Hashes)-1], dAtA[iNdEx:postIndex])
+			m.StorageIds = append(m.StorageIds, make([]byte, postIndex-iNdEx))
+			copy(m.StorageIds[len(m.StorageIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
@@ -7271,7 +7271,7 @@ func (m *FindKeysResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageIds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -7298,8 +7298,8 @@ func (m *FindKeysResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hashes = append(m.Hashes, make([]byte, postIndex-iNdEx))
-			copy(m.Hashes[len(m.Hashes)-1], dAtA[iNdEx:postIndex])
+			m.StorageIds = append(m.StorageIds, make([]byte, postIndex-iNdEx))
+			copy(m.StorageIds[len(m.StorageIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -8765,7 +8765,7 @@ func (m *Head) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 						break
 					}
 				}
-				m.Witnesses = append(m.Witnesses, v)
+				m.ReceiptNodeIds = append(m.ReceiptNodeIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -8800,8 +8800,8 @@ func (m *Head) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Witnesses) == 0 {
-					m.Witnesses = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.ReceiptNodeIds) == 0 {
+					m.ReceiptNodeIds = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -8819,10 +8819,10 @@ func (m *Head) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 							break
 						}
 					}
-					m.Witnesses = append(m.Witnesses, v)
+					m.ReceiptNodeIds = append(m.ReceiptNodeIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptNodeIds", wireType)
 			}
 		case 8:
 			if wireType != 0 {
@@ -11667,7 +11667,7 @@ func (m *FindKeysRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageIds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -11694,7 +11694,7 @@ func (m *FindKeysRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hashes = append(m.Hashes, dAtA[iNdEx:postIndex])
+			m.StorageIds = append(m.StorageIds, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
@@ -11807,7 +11807,7 @@ func (m *FindKeysResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageIds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -11834,7 +11834,7 @@ func (m *FindKeysResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hashes = append(m.Hashes, dAtA[iNdEx:postIndex])
+			m.StorageIds = append(m.StorageIds, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -32,7 +32,7 @@ func TestDecodeKnownFindsUnknownDataAtAnyDepth(t *testing.T) {
 }
 
 func TestCheckKnownHeads(t *testing.T) {
-	head := &Head{Version: 1, Hash: make([]byte, 32), Witnesses: []uint32{1, 2}}
+	head := &Head{Version: 1, Hash: make([]byte, 32), ReceiptNodeIds: []uint32{1, 2}}
 	encoded, err := head.MarshalVT()
 	require.NoError(t, err)
 	require.NoError(t, CheckKnownHeads(encoded))
@@ -43,7 +43,7 @@ func TestCheckKnownHeads(t *testing.T) {
 }
 
 func BenchmarkCheckEntryOf256Writes(b *testing.B) {
-	head, err := (&Head{Hash: make([]byte, 32), Size: 200, Witnesses: []uint32{1, 2}}).MarshalVT()
+	head, err := (&Head{Hash: make([]byte, 32), Size: 200, ReceiptNodeIds: []uint32{1, 2}}).MarshalVT()
 	require.NoError(b, err)
 	entry := &IndexEntry{}
 	for range 256 {

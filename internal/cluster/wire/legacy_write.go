@@ -15,7 +15,7 @@ func (b *CommandBuffer) SetWrite(write *Write) {
 	}
 	b.deadline = CommandDeadline{ElapsedMs: write.DeadlineMs, GroupId: write.DeadlineGroupId, RoutesEpoch: write.DeadlineRoutesEpoch}
 	switch mutation := b.SetMutation(write.Key, write.Condition); {
-	case write.IsRenewal:
+	case write.IsExpiryUpdate:
 		mutation.Kind = &Mutation_ExpiryUpdate{&ExpiryUpdate{TtlMs: write.TtlMs, ExpiresAtMs: write.ExpiresAtMs}}
 	case len(write.Hash) > 0:
 		b.body.Hash, b.body.Size, b.put.ReceiptEpoch = write.Hash, write.Size, write.Epoch
@@ -46,7 +46,7 @@ func (c *Command) ConvertToWrite(receipts []*Receipt) *Write {
 		return write
 	}
 	mutation := c.Mutations[0]
-	write.Condition, write.IsRenewal = mutation.Condition, mutation.GetExpiryUpdate() != nil
+	write.Condition, write.IsExpiryUpdate = mutation.Condition, mutation.GetExpiryUpdate() != nil
 	write.TtlMs, write.ExpiresAtMs = mutation.GetExpiry()
 	if put := mutation.GetPut(); put != nil {
 		write.Hash, write.Size, write.ContentType, write.Metadata = put.Body.Hash, put.Body.Size, put.ContentType, put.Metadata

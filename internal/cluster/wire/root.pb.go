@@ -205,8 +205,8 @@ type ReconcileReport struct {
 	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// Listed bodies that no node supplied. The pass is done(F) if it is complete and this is 0.
 	MissingCount uint32 `protobuf:"varint,4,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
-	// Sorted, concatenated hashes of the missing bodies.
-	MissingHashes []byte `protobuf:"bytes,5,opt,name=missing_hashes,json=missingHashes,proto3" json:"missing_hashes,omitempty"`
+	// Sorted, concatenated storage ids of the missing bodies.
+	MissingStorageIds []byte `protobuf:"bytes,5,opt,name=missing_storage_ids,json=missingStorageIds,proto3" json:"missing_storage_ids,omitempty"`
 	// The sources that answered every fetch, and so lack the missing bodies too. Any other source may hold them.
 	AnsweredNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=answered_node_ids,json=answeredNodeIds,proto3" json:"answered_node_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -271,9 +271,9 @@ func (x *ReconcileReport) GetMissingCount() uint32 {
 	return 0
 }
 
-func (x *ReconcileReport) GetMissingHashes() []byte {
+func (x *ReconcileReport) GetMissingStorageIds() []byte {
 	if x != nil {
-		return x.MissingHashes
+		return x.MissingStorageIds
 	}
 	return nil
 }
@@ -1346,15 +1346,15 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12)\n" +
 	"\x10registered_epoch\x18\x01 \x01(\x04R\x0fregisteredEpoch\x12\x1f\n" +
 	"\vis_outdated\x18F \x01(\bR\n" +
-	"isOutdated\"\xe3\x01\n" +
+	"isOutdated\"\xec\x01\n" +
 	"\x0fReconcileReport\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
 	"epochFloor\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12#\n" +
-	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\x12%\n" +
-	"\x0emissing_hashes\x18\x05 \x01(\fR\rmissingHashes\x12*\n" +
+	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\x12.\n" +
+	"\x13missing_storage_ids\x18\x05 \x01(\fR\x11missingStorageIds\x12*\n" +
 	"\x11answered_node_ids\x18\x06 \x03(\rR\x0fansweredNodeIds\"\xd7\x03\n" +
 	"\fStorageStats\x12\x1d\n" +
 	"\n" +

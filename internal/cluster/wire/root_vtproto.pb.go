@@ -78,10 +78,10 @@ func (m *ReconcileReport) CloneVT() *ReconcileReport {
 	r.EpochFloor = m.EpochFloor
 	r.IsComplete = m.IsComplete
 	r.MissingCount = m.MissingCount
-	if rhs := m.MissingHashes; rhs != nil {
+	if rhs := m.MissingStorageIds; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.MissingHashes = tmpBytes
+		r.MissingStorageIds = tmpBytes
 	}
 	if rhs := m.AnsweredNodeIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -529,7 +529,7 @@ func (this *ReconcileReport) EqualVT(that *ReconcileReport) bool {
 	if this.MissingCount != that.MissingCount {
 		return false
 	}
-	if string(this.MissingHashes) != string(that.MissingHashes) {
+	if string(this.MissingStorageIds) != string(that.MissingStorageIds) {
 		return false
 	}
 	if len(this.AnsweredNodeIds) != len(that.AnsweredNodeIds) {
@@ -1286,10 +1286,10 @@ func (m *ReconcileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if len(m.MissingHashes) > 0 {
-		i -= len(m.MissingHashes)
-		copy(dAtA[i:], m.MissingHashes)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingHashes)))
+	if len(m.MissingStorageIds) > 0 {
+		i -= len(m.MissingStorageIds)
+		copy(dAtA[i:], m.MissingStorageIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingStorageIds)))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -2429,7 +2429,7 @@ func (m *ReconcileReport) SizeVT() (n int) {
 	if m.MissingCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingCount))
 	}
-	l = len(m.MissingHashes)
+	l = len(m.MissingStorageIds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3352,7 +3352,7 @@ func (m *ReconcileReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissingHashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingStorageIds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -3379,9 +3379,9 @@ func (m *ReconcileReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.MissingHashes = append(m.MissingHashes[:0], dAtA[iNdEx:postIndex]...)
-			if m.MissingHashes == nil {
-				m.MissingHashes = []byte{}
+			m.MissingStorageIds = append(m.MissingStorageIds[:0], dAtA[iNdEx:postIndex]...)
+			if m.MissingStorageIds == nil {
+				m.MissingStorageIds = []byte{}
 			}
 			iNdEx = postIndex
 		case 6:
@@ -6765,7 +6765,7 @@ func (m *ReconcileReport) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissingHashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingStorageIds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -6792,7 +6792,7 @@ func (m *ReconcileReport) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.MissingHashes = dAtA[iNdEx:postIndex]
+			m.MissingStorageIds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 6:
 			if wireType == 0 {

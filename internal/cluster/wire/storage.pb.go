@@ -29,7 +29,7 @@ const (
 	// changed_epoch, or the node's map did not reach the epoch in time.
 	StoreStatus_STORE_STATUS_STALE_EPOCH StoreStatus = 1
 	StoreStatus_STORE_STATUS_ABSENT      StoreStatus = 2
-	// The disk is out of service, or the bytes do not match the hash.
+	// The disk is out of service, or the bytes do not match the storage id.
 	StoreStatus_STORE_STATUS_FAILED StoreStatus = 3
 	StoreStatus_STORE_STATUS_FULL   StoreStatus = 4
 )
@@ -83,7 +83,7 @@ func (StoreStatus) EnumDescriptor() ([]byte, []int) {
 type Receipt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// receipt.Signer.Sign over the node's incarnation, the hash, the size and the epoch.
+	// receipt.Signer.Sign over the node's incarnation, the storage id, the size and the epoch.
 	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -134,12 +134,12 @@ func (x *Receipt) GetSignature() []byte {
 }
 
 type StoreItem struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Size  uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StorageId []byte                 `protobuf:"bytes,1,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
+	Size      uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The bytes are not attached: pin the stored copy again, or answer STORE_STATUS_ABSENT.
-	IsRenewal bool `protobuf:"varint,4,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsReverification bool `protobuf:"varint,4,opt,name=is_reverification,json=isReverification,proto3" json:"is_reverification,omitempty"`
 	// Unless 0, the tenant for which the node caches a small body.
 	CacheTenantId uint64 `protobuf:"fixed64,5,opt,name=cache_tenant_id,json=cacheTenantId,proto3" json:"cache_tenant_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -176,9 +176,9 @@ func (*StoreItem) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_wire_storage_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *StoreItem) GetHash() []byte {
+func (x *StoreItem) GetStorageId() []byte {
 	if x != nil {
-		return x.Hash
+		return x.StorageId
 	}
 	return nil
 }
@@ -197,9 +197,9 @@ func (x *StoreItem) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *StoreItem) GetIsRenewal() bool {
+func (x *StoreItem) GetIsReverification() bool {
 	if x != nil {
-		return x.IsRenewal
+		return x.IsReverification
 	}
 	return false
 }
@@ -211,7 +211,7 @@ func (x *StoreItem) GetCacheTenantId() uint64 {
 	return 0
 }
 
-// The attachment is the concatenation of the bodies of the items that are not renewals.
+// The attachment is the concatenation of the bodies of the items that are not reverifications.
 type StoreBodiesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*StoreItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -371,11 +371,11 @@ func (x *StoreBodiesResponse) GetMapEpoch() uint64 {
 
 type FetchBodiesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Concatenated hashes.
-	Hashes []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	// Concatenated storage ids.
+	StorageIds []byte `protobuf:"bytes,1,opt,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
 	// Counts against the source's repair limit.
 	IsRepair bool `protobuf:"varint,2,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
-	// Empty, or one per hash, as in StoreItem.
+	// Empty, or one per storage id, as in StoreItem.
 	CacheTenantIds []uint64 `protobuf:"fixed64,3,rep,packed,name=cache_tenant_ids,json=cacheTenantIds,proto3" json:"cache_tenant_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -411,9 +411,9 @@ func (*FetchBodiesRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_wire_storage_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *FetchBodiesRequest) GetHashes() []byte {
+func (x *FetchBodiesRequest) GetStorageIds() []byte {
 	if x != nil {
-		return x.Hashes
+		return x.StorageIds
 	}
 	return nil
 }
@@ -435,7 +435,7 @@ func (x *FetchBodiesRequest) GetCacheTenantIds() []uint64 {
 // The attachment is the concatenation of the bodies that were found. The caller verifies them.
 type FetchBodiesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One per hash: SizeAbsent (-1) if the node has no intact copy, and SizeDeferred (-2) if it has one that
+	// One per storage id: SizeAbsent (-1) if the node has no intact copy, and SizeDeferred (-2) if it has one that
 	// it did not send, because the response reached 32 MiB, or a repair exhausted its rate or time.
 	Sizes         []int32 `protobuf:"zigzag32,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -481,9 +481,9 @@ func (x *FetchBodiesResponse) GetSizes() []int32 {
 
 // Re-hashes the stored copy. A corrupt copy is dropped and repaired.
 type VerifyBodyRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	// The node has sent bytes that do not match the hash.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StorageId []byte                 `protobuf:"bytes,1,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
+	// The node has sent bytes that do not match the storage id.
 	WasCorrupt    bool `protobuf:"varint,2,opt,name=was_corrupt,json=wasCorrupt,proto3" json:"was_corrupt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -519,9 +519,9 @@ func (*VerifyBodyRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_wire_storage_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *VerifyBodyRequest) GetHash() []byte {
+func (x *VerifyBodyRequest) GetStorageId() []byte {
 	if x != nil {
-		return x.Hash
+		return x.StorageId
 	}
 	return nil
 }
@@ -580,7 +580,7 @@ func (x *VerifyBodyResponse) GetIsIntact() bool {
 // Reads a range of a body of more than one chunk.
 type FetchChunksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	StorageId     []byte                 `protobuf:"bytes,1,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
 	Start         uint32                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	End           uint32                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	NeedsTree     bool                   `protobuf:"varint,4,opt,name=needs_tree,json=needsTree,proto3" json:"needs_tree,omitempty"`
@@ -618,9 +618,9 @@ func (*FetchChunksRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_wire_storage_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *FetchChunksRequest) GetHash() []byte {
+func (x *FetchChunksRequest) GetStorageId() []byte {
 	if x != nil {
-		return x.Hash
+		return x.StorageId
 	}
 	return nil
 }
@@ -703,7 +703,7 @@ func (x *FetchChunksResponse) GetTree() []byte {
 // Keeps a body from being deleted while a gateway streams it. The node holds this only in memory.
 type HoldBodyRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	Hash       []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	StorageId  []byte                 `protobuf:"bytes,1,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
 	DownloadId uint64                 `protobuf:"fixed64,2,opt,name=download_id,json=downloadId,proto3" json:"download_id,omitempty"`
 	// Replaces the download's previous duration, so 0 releases the body.
 	DurationMs    uint32 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
@@ -741,9 +741,9 @@ func (*HoldBodyRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_wire_storage_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *HoldBodyRequest) GetHash() []byte {
+func (x *HoldBodyRequest) GetStorageId() []byte {
 	if x != nil {
-		return x.Hash
+		return x.StorageId
 	}
 	return nil
 }
@@ -769,13 +769,13 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"#internal/cluster/wire/storage.proto\x12\x06certkv\"@\n" +
 	"\aReceipt\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x90\x01\n" +
-	"\tStoreItem\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa9\x01\n" +
+	"\tStoreItem\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x04 \x01(\bR\tisRenewal\x12&\n" +
+	"storage_id\x18\x01 \x01(\fR\tstorageId\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12+\n" +
+	"\x11is_reverification\x18\x04 \x01(\bR\x10isReverification\x12&\n" +
 	"\x0fcache_tenant_id\x18\x05 \x01(\x06R\rcacheTenantId\"x\n" +
 	"\x12StoreBodiesRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.certkv.StoreItemR\x05items\x129\n" +
@@ -785,30 +785,34 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"a\n" +
 	"\x13StoreBodiesResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.StoreResultR\aresults\x12\x1b\n" +
-	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\"s\n" +
-	"\x12FetchBodiesRequest\x12\x16\n" +
-	"\x06hashes\x18\x01 \x01(\fR\x06hashes\x12\x1b\n" +
+	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\"|\n" +
+	"\x12FetchBodiesRequest\x12\x1f\n" +
+	"\vstorage_ids\x18\x01 \x01(\fR\n" +
+	"storageIds\x12\x1b\n" +
 	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12(\n" +
 	"\x10cache_tenant_ids\x18\x03 \x03(\x06R\x0ecacheTenantIds\"+\n" +
 	"\x13FetchBodiesResponse\x12\x14\n" +
-	"\x05sizes\x18\x01 \x03(\x11R\x05sizes\"H\n" +
-	"\x11VerifyBodyRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
+	"\x05sizes\x18\x01 \x03(\x11R\x05sizes\"S\n" +
+	"\x11VerifyBodyRequest\x12\x1d\n" +
+	"\n" +
+	"storage_id\x18\x01 \x01(\fR\tstorageId\x12\x1f\n" +
 	"\vwas_corrupt\x18\x02 \x01(\bR\n" +
 	"wasCorrupt\"1\n" +
 	"\x12VerifyBodyResponse\x12\x1b\n" +
-	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"o\n" +
-	"\x12FetchChunksRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
+	"\tis_intact\x18\x01 \x01(\bR\bisIntact\"z\n" +
+	"\x12FetchChunksRequest\x12\x1d\n" +
+	"\n" +
+	"storage_id\x18\x01 \x01(\fR\tstorageId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\rR\x03end\x12\x1d\n" +
 	"\n" +
 	"needs_tree\x18\x04 \x01(\bR\tneedsTree\"D\n" +
 	"\x13FetchChunksResponse\x12\x19\n" +
 	"\bis_found\x18\x01 \x01(\bR\aisFound\x12\x12\n" +
-	"\x04tree\x18\x02 \x01(\fR\x04tree\"g\n" +
-	"\x0fHoldBodyRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
+	"\x04tree\x18\x02 \x01(\fR\x04tree\"r\n" +
+	"\x0fHoldBodyRequest\x12\x1d\n" +
+	"\n" +
+	"storage_id\x18\x01 \x01(\fR\tstorageId\x12\x1f\n" +
 	"\vdownload_id\x18\x02 \x01(\x06R\n" +
 	"downloadId\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +

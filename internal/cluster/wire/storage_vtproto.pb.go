@@ -49,12 +49,12 @@ func (m *StoreItem) CloneVT() *StoreItem {
 	r := new(StoreItem)
 	r.Size = m.Size
 	r.Epoch = m.Epoch
-	r.IsRenewal = m.IsRenewal
+	r.IsReverification = m.IsReverification
 	r.CacheTenantId = m.CacheTenantId
-	if rhs := m.Hash; rhs != nil {
+	if rhs := m.StorageId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Hash = tmpBytes
+		r.StorageId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -143,10 +143,10 @@ func (m *FetchBodiesRequest) CloneVT() *FetchBodiesRequest {
 	}
 	r := new(FetchBodiesRequest)
 	r.IsRepair = m.IsRepair
-	if rhs := m.Hashes; rhs != nil {
+	if rhs := m.StorageIds; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Hashes = tmpBytes
+		r.StorageIds = tmpBytes
 	}
 	if rhs := m.CacheTenantIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -191,10 +191,10 @@ func (m *VerifyBodyRequest) CloneVT() *VerifyBodyRequest {
 	}
 	r := new(VerifyBodyRequest)
 	r.WasCorrupt = m.WasCorrupt
-	if rhs := m.Hash; rhs != nil {
+	if rhs := m.StorageId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Hash = tmpBytes
+		r.StorageId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -232,10 +232,10 @@ func (m *FetchChunksRequest) CloneVT() *FetchChunksRequest {
 	r.Start = m.Start
 	r.End = m.End
 	r.NeedsTree = m.NeedsTree
-	if rhs := m.Hash; rhs != nil {
+	if rhs := m.StorageId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Hash = tmpBytes
+		r.StorageId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -277,10 +277,10 @@ func (m *HoldBodyRequest) CloneVT() *HoldBodyRequest {
 	r := new(HoldBodyRequest)
 	r.DownloadId = m.DownloadId
 	r.DurationMs = m.DurationMs
-	if rhs := m.Hash; rhs != nil {
+	if rhs := m.StorageId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Hash = tmpBytes
+		r.StorageId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -321,7 +321,7 @@ func (this *StoreItem) EqualVT(that *StoreItem) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if string(this.Hash) != string(that.Hash) {
+	if string(this.StorageId) != string(that.StorageId) {
 		return false
 	}
 	if this.Size != that.Size {
@@ -330,7 +330,7 @@ func (this *StoreItem) EqualVT(that *StoreItem) bool {
 	if this.Epoch != that.Epoch {
 		return false
 	}
-	if this.IsRenewal != that.IsRenewal {
+	if this.IsReverification != that.IsReverification {
 		return false
 	}
 	if this.CacheTenantId != that.CacheTenantId {
@@ -446,7 +446,7 @@ func (this *FetchBodiesRequest) EqualVT(that *FetchBodiesRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if string(this.Hashes) != string(that.Hashes) {
+	if string(this.StorageIds) != string(that.StorageIds) {
 		return false
 	}
 	if this.IsRepair != that.IsRepair {
@@ -502,7 +502,7 @@ func (this *VerifyBodyRequest) EqualVT(that *VerifyBodyRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if string(this.Hash) != string(that.Hash) {
+	if string(this.StorageId) != string(that.StorageId) {
 		return false
 	}
 	if this.WasCorrupt != that.WasCorrupt {
@@ -543,7 +543,7 @@ func (this *FetchChunksRequest) EqualVT(that *FetchChunksRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if string(this.Hash) != string(that.Hash) {
+	if string(this.StorageId) != string(that.StorageId) {
 		return false
 	}
 	if this.Start != that.Start {
@@ -593,7 +593,7 @@ func (this *HoldBodyRequest) EqualVT(that *HoldBodyRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if string(this.Hash) != string(that.Hash) {
+	if string(this.StorageId) != string(that.StorageId) {
 		return false
 	}
 	if this.DownloadId != that.DownloadId {
@@ -693,9 +693,9 @@ func (m *StoreItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x29
 	}
-	if m.IsRenewal {
+	if m.IsReverification {
 		i--
-		if m.IsRenewal {
+		if m.IsReverification {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -713,10 +713,10 @@ func (m *StoreItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Hash) > 0 {
-		i -= len(m.Hash)
-		copy(dAtA[i:], m.Hash)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hash)))
+	if len(m.StorageId) > 0 {
+		i -= len(m.StorageId)
+		copy(dAtA[i:], m.StorageId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageId)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -920,10 +920,10 @@ func (m *FetchBodiesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Hashes) > 0 {
-		i -= len(m.Hashes)
-		copy(dAtA[i:], m.Hashes)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hashes)))
+	if len(m.StorageIds) > 0 {
+		i -= len(m.StorageIds)
+		copy(dAtA[i:], m.StorageIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageIds)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1024,10 +1024,10 @@ func (m *VerifyBodyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Hash) > 0 {
-		i -= len(m.Hash)
-		copy(dAtA[i:], m.Hash)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hash)))
+	if len(m.StorageId) > 0 {
+		i -= len(m.StorageId)
+		copy(dAtA[i:], m.StorageId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageId)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1127,10 +1127,10 @@ func (m *FetchChunksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if len(m.Hash) > 0 {
-		i -= len(m.Hash)
-		copy(dAtA[i:], m.Hash)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hash)))
+	if len(m.StorageId) > 0 {
+		i -= len(m.StorageId)
+		copy(dAtA[i:], m.StorageId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageId)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1228,10 +1228,10 @@ func (m *HoldBodyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if len(m.Hash) > 0 {
-		i -= len(m.Hash)
-		copy(dAtA[i:], m.Hash)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hash)))
+	if len(m.StorageId) > 0 {
+		i -= len(m.StorageId)
+		copy(dAtA[i:], m.StorageId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StorageId)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1261,7 +1261,7 @@ func (m *StoreItem) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Hash)
+	l = len(m.StorageId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1271,7 +1271,7 @@ func (m *StoreItem) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
-	if m.IsRenewal {
+	if m.IsReverification {
 		n += 2
 	}
 	if m.CacheTenantId != 0 {
@@ -1342,7 +1342,7 @@ func (m *FetchBodiesRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Hashes)
+	l = len(m.StorageIds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1379,7 +1379,7 @@ func (m *VerifyBodyRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Hash)
+	l = len(m.StorageId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1409,7 +1409,7 @@ func (m *FetchChunksRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Hash)
+	l = len(m.StorageId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1449,7 +1449,7 @@ func (m *HoldBodyRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.Hash)
+	l = len(m.StorageId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1614,7 +1614,7 @@ func (m *StoreItem) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1641,9 +1641,9 @@ func (m *StoreItem) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = append(m.Hash[:0], dAtA[iNdEx:postIndex]...)
-			if m.Hash == nil {
-				m.Hash = []byte{}
+			m.StorageId = append(m.StorageId[:0], dAtA[iNdEx:postIndex]...)
+			if m.StorageId == nil {
+				m.StorageId = []byte{}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -1686,7 +1686,7 @@ func (m *StoreItem) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReverification", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1703,7 +1703,7 @@ func (m *StoreItem) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.IsRenewal = bool(v != 0)
+			m.IsReverification = bool(v != 0)
 		case 5:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CacheTenantId", wireType)
@@ -2102,7 +2102,7 @@ func (m *FetchBodiesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageIds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2129,9 +2129,9 @@ func (m *FetchBodiesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hashes = append(m.Hashes[:0], dAtA[iNdEx:postIndex]...)
-			if m.Hashes == nil {
-				m.Hashes = []byte{}
+			m.StorageIds = append(m.StorageIds[:0], dAtA[iNdEx:postIndex]...)
+			if m.StorageIds == nil {
+				m.StorageIds = []byte{}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2404,7 +2404,7 @@ func (m *VerifyBodyRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2431,9 +2431,9 @@ func (m *VerifyBodyRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = append(m.Hash[:0], dAtA[iNdEx:postIndex]...)
-			if m.Hash == nil {
-				m.Hash = []byte{}
+			m.StorageId = append(m.StorageId[:0], dAtA[iNdEx:postIndex]...)
+			if m.StorageId == nil {
+				m.StorageId = []byte{}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2596,7 +2596,7 @@ func (m *FetchChunksRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2623,9 +2623,9 @@ func (m *FetchChunksRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = append(m.Hash[:0], dAtA[iNdEx:postIndex]...)
-			if m.Hash == nil {
-				m.Hash = []byte{}
+			m.StorageId = append(m.StorageId[:0], dAtA[iNdEx:postIndex]...)
+			if m.StorageId == nil {
+				m.StorageId = []byte{}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -2860,7 +2860,7 @@ func (m *HoldBodyRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2887,9 +2887,9 @@ func (m *HoldBodyRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = append(m.Hash[:0], dAtA[iNdEx:postIndex]...)
-			if m.Hash == nil {
-				m.Hash = []byte{}
+			m.StorageId = append(m.StorageId[:0], dAtA[iNdEx:postIndex]...)
+			if m.StorageId == nil {
+				m.StorageId = []byte{}
 			}
 			iNdEx = postIndex
 		case 2:
@@ -3091,7 +3091,7 @@ func (m *StoreItem) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -3118,7 +3118,7 @@ func (m *StoreItem) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = dAtA[iNdEx:postIndex]
+			m.StorageId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -3160,7 +3160,7 @@ func (m *StoreItem) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReverification", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3177,7 +3177,7 @@ func (m *StoreItem) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-			m.IsRenewal = bool(v != 0)
+			m.IsReverification = bool(v != 0)
 		case 5:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CacheTenantId", wireType)
@@ -3573,7 +3573,7 @@ func (m *FetchBodiesRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) erro
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageIds", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -3600,7 +3600,7 @@ func (m *FetchBodiesRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) erro
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hashes = dAtA[iNdEx:postIndex]
+			m.StorageIds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -3872,7 +3872,7 @@ func (m *VerifyBodyRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -3899,7 +3899,7 @@ func (m *VerifyBodyRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = dAtA[iNdEx:postIndex]
+			m.StorageId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -4061,7 +4061,7 @@ func (m *FetchChunksRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) erro
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -4088,7 +4088,7 @@ func (m *FetchChunksRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) erro
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = dAtA[iNdEx:postIndex]
+			m.StorageId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
@@ -4319,7 +4319,7 @@ func (m *HoldBodyRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageId", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -4346,7 +4346,7 @@ func (m *HoldBodyRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = dAtA[iNdEx:postIndex]
+			m.StorageId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 2:
 			if wireType != 1 {

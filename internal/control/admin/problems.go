@@ -36,7 +36,7 @@ func listVoterProblems(status *api.Status) []string {
 				domains[domain] = true
 			}
 		}
-		if len(domains) < clustermap.CopyCount {
+		if len(domains) < clustermap.MinControlDomainCount {
 			groupIDs = append(groupIDs, group.ID)
 		}
 	}
@@ -44,5 +44,5 @@ func listVoterProblems(status *api.Status) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("groups %v have voters in fewer than %d domains, so one domain's outage stops them; add a control node in another domain",
-		groupIDs, clustermap.CopyCount)}
+		groupIDs, clustermap.MinControlDomainCount)}
 }

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"encoding/hex"
 	"fmt"
 	"net/http"
 	"slices"
@@ -18,12 +17,12 @@ import (
 
 const (
 	findKeysTimeout  = 6 * time.Second
-	maxMissingHashes = 100_000
+	maxMissingBodies = 100_000
 	maxMissingKeys   = 20_000
 )
 
 func listMissing(c *call) (int, any, error) {
-	losses := c.leader.ListLosses(maxMissingHashes * body.HashSize)
+	losses := c.leader.ListLosses(maxMissingBodies * body.StorageIDSize)
 	list := api.MissingList{
 		MissingBodyCount: losses.Missing.Count, UnconfirmedGroupCount: losses.UnconfirmedGroupCount,
 		UnresponsiveNodes: c.listNodeNames(losses.UnresponsiveNodeIDs),
@@ -39,19 +38,20 @@ func listMissing(c *call) (int, any, error) {
 
 // findKeys returns the sorted keys that reference bodies, and whether there may be more.
 func (c *call) findKeys(bodies scheduler.Bodies) (keys []api.MissingKey, isTruncated bool) {
-	hashes := slices.Collect(slices.Chunk(bodies.Hashes, body.HashSize))
-	keys, isTruncated = []api.MissingKey{}, uint64(len(hashes)) < bodies.Count
-	if len(hashes) == 0 {
+	ids := slices.Collect(slices.Chunk(bodies.StorageIDs, body.StorageIDSize))
+	keys, isTruncated = []api.MissingKey{}, uint64(len(ids)) < bodies.Count
+	if len(ids) == 0 {
 		return keys, isTruncated
 	}
 	groupIDs := c.state.Map.ListIndexGroups()
 	responses, err := broadcast.Call(c.Context(), c.router, groupIDs, wire.FindKeys, findKeysTimeout, func(groupID uint32) *wire.FindKeysRequest {
-		return &wire.FindKeysRequest{GroupId: groupID, Hashes: hashes, Limit: maxMissingKeys}
+		return &wire.FindKeysRequest{GroupId: groupID, StorageIds: ids, Limit: maxMissingKeys}
 	})
 	for _, response := range responses {
 		for index, indexKey := range response.GetKeys() {
 			tenantID, key := wire.SplitIndexKey(indexKey)
-			keys = append(keys, api.MissingKey{Tenant: formatKeyOwner(tenantID, c.state.Tenants.FindByID(tenantID)), Key: string(key), Hash: hex.EncodeToString(response.Hashes[index])})
+			hash := body.StorageID(response.StorageIds[index]).GetExpectedHash()
+			keys = append(keys, api.MissingKey{Tenant: formatKeyOwner(tenantID, c.state.Tenants.FindByID(tenantID)), Key: string(key), Hash: hash.String()})
 		}
 	}
 	slices.SortFunc(keys, func(a, b api.MissingKey) int {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -89,7 +90,7 @@ func listPossibleWriters(current *clustermap.Map, silentIDs []uint32) []uint32 {
 			domains[current.Nodes[nodeID].Domain] = true
 		}
 	}
-	if len(domains) >= clustermap.MinDomainCount {
+	if body.Replication.IsDurable(len(domains)) {
 		return silentIDs
 	}
 	return slices.DeleteFunc(slices.Clone(silentIDs), isStorage)

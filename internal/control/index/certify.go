@@ -3,7 +3,6 @@ package index
 import (
 	"slices"
 
-	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/receipt"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -33,9 +32,10 @@ func (c *certifier) logCommand(pending *pendingCommand) *wire.LoggedCommand {
 
 func (c *certifier) checkReceipts(check *wire.ReceiptCheck, put *wire.Put, receipts []*wire.Receipt) {
 	check.NodeIds, check.DomainCount, check.IsMapBehind = check.NodeIds[:0], 0, put.ReceiptEpoch > c.clusterMap.Epoch
-	claim := receipt.Claim{Hash: body.Hash(put.Body.Hash), Size: put.Body.Size, Epoch: put.ReceiptEpoch}
+	ref := put.GetBodyRef()
+	claim := receipt.Claim{StorageID: ref.StorageID, Size: ref.Size, Epoch: put.ReceiptEpoch}
 	// The map shows the members at the receipts' epoch only if they have not changed since.
-	placement := c.clusterMap.FindPlacementGroup(claim.Hash)
+	placement := c.clusterMap.FindPlacementGroup(claim.StorageID)
 	if placement == nil || check.IsMapBehind || placement.ChangedEpoch > put.ReceiptEpoch {
 		return
 	}

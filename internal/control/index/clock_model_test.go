@@ -205,7 +205,7 @@ func (m *clockModel) sendRequests() {
 	if len(m.keys) > 0 {
 		key := &m.keys[m.random.IntN(len(m.keys))]
 		renewal := m.newDelete(key.name)
-		renewal.IsRenewal, renewal.Condition = true, &wire.Condition{MustExist: true}
+		renewal.IsExpiryUpdate, renewal.Condition = true, &wire.Condition{MustExist: true}
 		if key.reportedExpiryMs == key.trueExpiryMs && key.earliestExpiryMs == 0 {
 			if renewed, status := m.commitExpiry(key.name, renewal); status != notOwned {
 				if m.checkLiveness(*key, status == committed); status == committed {

@@ -24,14 +24,14 @@ func TestPutStoresEveryFieldOfTheHead(t *testing.T) {
 	write.ContentType, write.Metadata = "text/plain", []byte(`{"a":1}`)
 	expiresAtMs := h.runtime.now.Add(time.Minute).UnixMilli()
 	require.Equal(t, expiresAtMs, h.requireStatus(committed, firstGroup, write).ExpiresAtMs)
-	expected := &wire.Head{Version: 1, Hash: write.Hash, Size: 1, ContentType: "text/plain", Metadata: write.Metadata, ExpiresAtMs: expiresAtMs, Witnesses: []uint32{3, 1}}
+	expected := &wire.Head{Version: 1, Hash: write.Hash, Size: 1, ContentType: "text/plain", Metadata: write.Metadata, ExpiresAtMs: expiresAtMs, ReceiptNodeIds: []uint32{3, 1}}
 	expected.AttributeBytes = uint32(len("k") + len(write.ContentType) + len(write.Metadata))
 	expected.ElapsedExpiryMs = h.getElapsedMs() + write.TtlMs
 	require.Equal(t, expected, h.getHead(firstGroup, "k"))
 
 	h.requireStatus(committed, firstGroup, h.newPut("k", ""))
 	emptyHash := body.Sum(nil)
-	require.Equal(t, &wire.Head{Version: 2, Hash: emptyHash[:], AttributeBytes: 1, Witnesses: []uint32{1, 2}}, h.getHead(firstGroup, "k"))
+	require.Equal(t, &wire.Head{Version: 2, Hash: emptyHash[:], AttributeBytes: 1, ReceiptNodeIds: []uint32{1, 2}}, h.getHead(firstGroup, "k"))
 }
 
 func TestUncertifiedPutIsRefused(t *testing.T) {

@@ -32,7 +32,7 @@ func TestExpiryWithinDowntimeIsNeverAccepted(t *testing.T) {
 	require.Equal(t, h.runtime.now.Add(day).UnixMilli(), h.startCommit(firstGroup).waitForResponse().LatestTimeMs)
 	for _, expected := range []wire.WriteStatus{notOwned, wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST} {
 		renewal := h.newDelete("live")
-		renewal.IsRenewal, renewal.ExpiresAtMs = true, h.runtime.now.Add(day).UnixMilli()
+		renewal.IsExpiryUpdate, renewal.ExpiresAtMs = true, h.runtime.now.Add(day).UnixMilli()
 		for _, write := range []*wire.Write{h.newAbsolutePut("live", day), h.newAbsolutePut("absent", time.Hour), renewal} {
 			h.requireStatus(expected, firstGroup, write)
 		}
@@ -64,7 +64,7 @@ func TestValueIsNotServedAfterItsExpiryWhileDowntimeIsPending(t *testing.T) {
 	for _, name := range []string{"absolute", "relative"} {
 		h.requireUndecided(name)
 		renewal := h.newDelete(name)
-		renewal.IsRenewal, renewal.TtlMs = true, 1000
+		renewal.IsExpiryUpdate, renewal.TtlMs = true, 1000
 		h.requireStatus(notOwned, firstGroup, renewal)
 	}
 }

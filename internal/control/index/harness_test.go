@@ -344,7 +344,7 @@ func (h *harness) newExpiringPut(name string, ttl time.Duration) *wire.Write {
 func (h *harness) signWrite(write *wire.Write, epoch uint64, nodeIDs ...uint32) *wire.Write {
 	write.Epoch, write.Receipts = epoch, nil
 	for _, id := range nodeIDs {
-		signature := h.signers[id].Sign(receipt.Claim{Incarnation: uint64(id), Hash: body.Hash(write.Hash), Size: write.Size, Epoch: epoch})
+		signature := h.signers[id].Sign(receipt.Claim{Incarnation: uint64(id), StorageID: body.StorageID(write.Hash), Size: write.Size, Epoch: epoch})
 		write.Receipts = append(write.Receipts, &wire.Receipt{NodeId: id, Signature: signature[:]})
 	}
 	return write

@@ -140,7 +140,7 @@ func (m *model) checkWrite(t *rapid.T, groupID uint32, isFrozen bool, timeMs int
 	default:
 		require.Equal(t, committed, result.Status)
 		require.Greater(t, result.Version, m.lastVersions[name])
-		head := &wire.Head{Version: result.Version, Hash: write.Hash, Size: write.Size, AttributeBytes: uint32(len(write.Key) - wire.TenantIDSize), Witnesses: []uint32{1, 2}}
+		head := &wire.Head{Version: result.Version, Hash: write.Hash, Size: write.Size, AttributeBytes: uint32(len(write.Key) - wire.TenantIDSize), ReceiptNodeIds: []uint32{1, 2}}
 		if write.TtlMs > 0 {
 			head.ExpiresAtMs = timeMs + write.TtlMs
 			head.ElapsedExpiryMs = m.h.getElapsedMs() + write.TtlMs
@@ -242,7 +242,7 @@ func checkDerivedState(t require.TestingT, replica *testReplica) {
 	for databaseKey, encoded := range dumpRecords(t, replica.store, store.HeadPrefix) {
 		key, head := []byte(databaseKey[1:]), decodeHead(t, []byte(encoded))
 		require.True(t, current.Owns(key) || !state.IsSettled(current.Ownership.Move) && keyspan.Contains(current.Ownership.Move.Span, key))
-		expected[string(store.AppendReferenceKey(nil, head.Hash, key))] = string(binary.BigEndian.AppendUint32(nil, head.Size))
+		expected[string(store.AppendReferenceKey(nil, head.GetBodyRef().StorageID, key))] = string(binary.BigEndian.AppendUint32(nil, head.Size))
 		if head.ExpiresAtMs != 0 {
 			expected[string(store.AppendExpiryKey(nil, store.ExpiryPrefix, head.ExpiresAtMs, key))] = ""
 		}

@@ -198,7 +198,7 @@ func TestReferencesAreDistinctAndSplitByPrefix(t *testing.T) {
 	for index := range 40 {
 		value := fmt.Sprint(index)
 		h.commitAll([]*wire.Write{h.newPut("a"+value, "overwritten"), h.newPut("a"+value, value), h.newPut("b"+value, value)})
-		prefix := body.Sum([]byte(value)).Prefix(2).Encode()
+		prefix := body.ComputeStorageID([]byte(value)).Prefix(2).Encode()
 		valuesByPrefix[prefix] = append(valuesByPrefix[prefix], value)
 	}
 	h.replicas[firstGroup].status.IsServingLeader = false
@@ -210,10 +210,10 @@ func TestReferencesAreDistinctAndSplitByPrefix(t *testing.T) {
 	}
 
 	found, absent := body.Sum([]byte("3")), body.Sum([]byte("overwritten"))
-	findRequest := &wire.FindKeysRequest{GroupId: firstGroup, Hashes: [][]byte{absent[:], found[:]}, Limit: 10}
+	findRequest := &wire.FindKeysRequest{GroupId: firstGroup, StorageIds: [][]byte{absent[:], found[:]}, Limit: 10}
 	require.Equal(t, [][]byte{makeKey("a3"), makeKey("b3")}, call(h, h.service.FindKeys, findRequest).Keys)
 	findRequest.Limit = 1
-	require.Equal(t, [][]byte{found[:]}, call(h, h.service.FindKeys, findRequest).Hashes)
+	require.Equal(t, [][]byte{found[:]}, call(h, h.service.FindKeys, findRequest).StorageIds)
 }
 
 func TestReferenceScanSeeksPastTheKeysThatShareAHash(t *testing.T) {

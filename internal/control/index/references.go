@@ -65,11 +65,12 @@ func (s *Service) FindKeys(request *wire.FindKeysRequest, reply func(*wire.FindK
 	}
 	serveScan(s, request.GroupId, reply, func(read *state.Snapshot) (*wire.FindKeysResponse, error) {
 		response := &wire.FindKeysResponse{}
-		for _, hash := range request.Hashes {
-			if _, err := body.HashFromBytes(hash); err != nil {
+		for _, encoded := range request.StorageIds {
+			id, err := body.StorageIDFromBytes(encoded)
+			if err != nil {
 				return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 			}
-			if err := read.FindKeys(hash, limit, response); err != nil {
+			if err := read.FindKeys(id, limit, response); err != nil {
 				return nil, err
 			}
 		}

@@ -55,6 +55,6 @@ func TestSuspendedGroupNamesTheKeysOfAMissingBody(t *testing.T) {
 	h.commitAll([]*wire.Write{h.newPut("key", "value")})
 	h.suspendGroup(firstGroup)
 	hash := body.Sum([]byte("value"))
-	found := call(h, h.service.FindKeys, &wire.FindKeysRequest{GroupId: firstGroup, Hashes: [][]byte{hash[:]}})
+	found := call(h, h.service.FindKeys, &wire.FindKeysRequest{GroupId: firstGroup, StorageIds: [][]byte{hash[:]}})
 	require.Equal(t, [][]byte{makeKey("key")}, found.Keys)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -29,7 +30,7 @@ func CheckDrain(current *clustermap.Map, drained *wire.Node) error {
 // countRequiredDomains returns the size of the largest group that node belongs to.
 func countRequiredDomains(current *clustermap.Map, node *wire.Node) (count int) {
 	if slices.ContainsFunc(current.PlacementGroups, func(group *wire.PlacementGroup) bool { return slices.Contains(group.Members, node.Id) }) {
-		return clustermap.CopyCount
+		return body.Replication.MemberCount
 	}
 	for _, group := range current.Groups {
 		if slices.Contains(ListReplicaNodes(group.Voters), node.Id) {

@@ -4,7 +4,6 @@ import (
 	"iter"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/cluster/clustermap"
 )
 
 // A gap is a member's possible lack of a copy. Recording one starts no pass and no epoch, so it can commit at once,
@@ -43,7 +42,7 @@ func (t *transaction) recordGaps(gaps *RecordGaps) {
 		}
 		progress := t.editProgress(index)
 		if len(progress.GapEpochs) == 0 {
-			progress.GapEpochs = make([]uint64, clustermap.CopyCount)
+			progress.GapEpochs = make([]uint64, body.Replication.MemberCount)
 		}
 		progress.GapEpochs[slot] = t.Map.Epoch + 1
 	}

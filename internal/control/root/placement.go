@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -28,7 +27,7 @@ func (t *transaction) hasDistinctDomains(nodeIDs []uint32, role wire.Role) bool 
 }
 
 func (t *transaction) isValidMembership(members []uint32) bool {
-	return len(members) == clustermap.CopyCount && t.hasDistinctDomains(members, wire.Role_ROLE_STORAGE)
+	return len(members) == body.Replication.MemberCount && t.hasDistinctDomains(members, wire.Role_ROLE_STORAGE)
 }
 
 // placeFirst creates the placement groups. No head can have committed yet, so the members start reconciled.
@@ -42,7 +41,7 @@ func (t *transaction) placeFirst(assignments []*Assignment) error {
 		}
 	}
 	epoch := t.requestFence()
-	progress := &Progress{ReconciledFloors: slices.Repeat([]uint64{epoch}, clustermap.CopyCount)}
+	progress := &Progress{ReconciledFloors: slices.Repeat([]uint64{epoch}, body.Replication.MemberCount)}
 	t.replacePlacement(len(assignments), func(index int) (*wire.PlacementGroup, *Progress) {
 		return &wire.PlacementGroup{Members: assignments[index].Members, ChangedEpoch: epoch}, progress
 	})
@@ -144,7 +143,7 @@ func (t *transaction) selectNeededPreviousMembers(index int) []uint32 {
 	var needed []uint32
 	leavers := t.ListReconciledLeavers(index)
 	for _, nodeID := range slices.Backward(slices.Concat(group.PreviousMembers, leavers)) {
-		if doneCount >= clustermap.MinDomainCount && t.Map.IsUp(nodeID) {
+		if body.Replication.IsDurable(doneCount) && t.Map.IsUp(nodeID) {
 			return append(needed, nodeID)
 		}
 		// The node that is up may hold far fewer bodies than a reconciled leaver that is down.

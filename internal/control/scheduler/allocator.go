@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 // allocation is a storage node's share of the placement groups while a plan is made.
@@ -66,7 +66,7 @@ func newAllocator(nodes []*observedNode, groupCount int, random *rand.Rand) *all
 		}
 	}
 	a.domains = slices.DeleteFunc(a.domains, func(domain *domainAllocation) bool { return len(domain.nodes) == 0 })
-	a.assignTargets(float64(groupCount), float64(groupCount*clustermap.CopyCount))
+	a.assignTargets(float64(groupCount), float64(groupCount*body.Replication.MemberCount))
 	return a
 }
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 // audit is what the leader knows about a placement group beyond the replicated state.
 type audit struct {
 	// gapEpochs is like root.Progress.GapEpochs, and includes the gaps that have not committed.
-	gapEpochs      [clustermap.CopyCount]uint64
+	gapEpochs      [body.MaxMemberCount]uint64
 	gapReportedAt  time.Time // of the oldest open gap
 	hasLostCopy    bool
 	damagedAt      time.Time

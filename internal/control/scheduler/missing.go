@@ -5,11 +5,10 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// maxMissingBytes bounds the hashes of all shortfalls. Beyond it, a shortfall keeps only its count.
+// maxMissingBytes bounds the ids of all shortfalls. Beyond it, a shortfall keeps only its count.
 const maxMissingBytes = 64 << 20
 
 // shortfall is one member's report of the bodies of a placement group that it could not pull. They are missing
@@ -18,9 +17,9 @@ type shortfall struct {
 	// nodeIDs are the nodes that lack all of the bodies: the reporter, and then the sources that answered it.
 	nodeIDs []uint32
 	// askedIDs are the group's nodes that were up at the time of the report.
-	askedIDs []uint32
-	count    uint32
-	hashes   []byte // sorted and concatenated; perhaps fewer than count
+	askedIDs   []uint32
+	count      uint32
+	storageIDs []byte // sorted and concatenated; perhaps fewer than count
 }
 
 // findShortfall returns the position of the newest shortfall whose bodies the node lacks, or -1.
@@ -35,10 +34,10 @@ func (s *Scheduler) recordShortfall(index int, reporterID uint32, report *wire.R
 	var retained []shortfall
 	for _, older := range audit.shortfalls {
 		hasOtherNode := slices.ContainsFunc(older.nodeIDs, func(nodeID uint32) bool { return !slices.Contains(newest.nodeIDs, nodeID) })
-		if newest.count > 0 && older.nodeIDs[0] != reporterID && hasOtherNode && len(retained) < clustermap.CopyCount-1 {
+		if newest.count > 0 && older.nodeIDs[0] != reporterID && hasOtherNode && len(retained) < body.Replication.MemberCount-1 {
 			retained = append(retained, older)
 		} else {
-			s.missingBytes -= len(older.hashes)
+			s.missingBytes -= len(older.storageIDs)
 		}
 	}
 	if newest.count == 0 {
@@ -46,24 +45,24 @@ func (s *Scheduler) recordShortfall(index int, reporterID uint32, report *wire.R
 		return
 	}
 	newest.askedIDs = slices.DeleteFunc(slices.Concat(group.Members, group.PreviousMembers), s.isDown)
-	if s.missingBytes+len(report.MissingHashes) <= maxMissingBytes {
-		newest.hashes = bytes.Clone(report.MissingHashes)
-		s.missingBytes += len(newest.hashes)
+	if s.missingBytes+len(report.MissingStorageIds) <= maxMissingBytes {
+		newest.storageIDs = bytes.Clone(report.MissingStorageIds)
+		s.missingBytes += len(newest.storageIDs)
 	}
 	audit.shortfalls = slices.Insert(retained, 0, newest)
 }
 
 func (s *Scheduler) isDown(nodeID uint32) bool { return !s.state.Map.IsUp(nodeID) }
 
-// Bodies is a number of bodies, and the concatenated hashes of those that reports have named.
+// Bodies is a number of bodies, and the concatenated ids of those that reports have named.
 type Bodies struct {
-	Count  uint64
-	Hashes []byte
+	Count      uint64
+	StorageIDs []byte
 }
 
 func (b *Bodies) add(other Bodies, maxBytes int) {
 	b.Count += other.Count
-	b.Hashes = append(b.Hashes, other.Hashes[:min(len(other.Hashes), maxBytes-len(b.Hashes))]...)
+	b.StorageIDs = append(b.StorageIDs, other.StorageIDs[:min(len(other.StorageIDs), maxBytes-len(b.StorageIDs))]...)
 }
 
 // Losses describes the bodies that are, or may be, on no node that is up.
@@ -79,7 +78,7 @@ type Losses struct {
 	UnresponsiveNodeIDs []uint32
 }
 
-// ListLosses returns up to maxBytes of hashes for each kind of body.
+// ListLosses returns up to maxBytes of ids for each kind of body.
 func (s *Scheduler) ListLosses(maxBytes int) (losses Losses) {
 	for index := range s.audits {
 		if len(s.audits[index].shortfalls) == 0 && s.hasCompleteMember(index) {
@@ -144,7 +143,7 @@ func (s *Scheduler) hasCompleteMember(index int) bool {
 func (s *Scheduler) intersectShortfalls(index int) (lacking Bodies, undecidedIDs []uint32) {
 	audit, group := &s.audits[index], s.state.Map.PlacementGroups[index]
 	if len(audit.shortfalls) > 0 {
-		lacking = Bodies{uint64(audit.shortfalls[0].count), audit.shortfalls[0].hashes}
+		lacking = Bodies{uint64(audit.shortfalls[0].count), audit.shortfalls[0].storageIDs}
 	}
 	for _, nodeID := range slices.Concat(group.Members, group.PreviousMembers) {
 		switch position := audit.findShortfall(nodeID); {
@@ -152,25 +151,25 @@ func (s *Scheduler) intersectShortfalls(index int) (lacking Bodies, undecidedIDs
 		case position < 0:
 			undecidedIDs = append(undecidedIDs, nodeID)
 		default:
-			lacking.Hashes = intersectHashes(lacking.Hashes, audit.shortfalls[position].hashes)
-			lacking.Count = uint64(len(lacking.Hashes) / body.HashSize)
+			lacking.StorageIDs = intersectIDs(lacking.StorageIDs, audit.shortfalls[position].storageIDs)
+			lacking.Count = uint64(len(lacking.StorageIDs) / body.StorageIDSize)
 		}
 	}
 	return lacking, undecidedIDs
 }
 
-// intersectHashes takes and returns sorted, concatenated hashes.
-func intersectHashes(first, second []byte) (common []byte) {
-	for len(first) >= body.HashSize && len(second) >= body.HashSize {
-		order := bytes.Compare(first[:body.HashSize], second[:body.HashSize])
+// intersectIDs takes and returns sorted, concatenated ids.
+func intersectIDs(first, second []byte) (common []byte) {
+	for len(first) >= body.StorageIDSize && len(second) >= body.StorageIDSize {
+		order := bytes.Compare(first[:body.StorageIDSize], second[:body.StorageIDSize])
 		if order == 0 {
-			common = append(common, first[:body.HashSize]...)
+			common = append(common, first[:body.StorageIDSize]...)
 		}
 		if order <= 0 {
-			first = first[body.HashSize:]
+			first = first[body.StorageIDSize:]
 		}
 		if order >= 0 {
-			second = second[body.HashSize:]
+			second = second[body.StorageIDSize:]
 		}
 	}
 	return common

@@ -15,7 +15,7 @@ import (
 // buildHashes returns one hash for each letter of bodyNames.
 func buildHashes(bodyNames string) (hashes []byte) {
 	for _, name := range []byte(bodyNames) {
-		hashes = append(hashes, bytes.Repeat([]byte{name}, body.HashSize)...)
+		hashes = append(hashes, bytes.Repeat([]byte{name}, body.StorageIDSize)...)
 	}
 	return hashes
 }
@@ -24,7 +24,7 @@ func buildHashes(bodyNames string) (hashes []byte) {
 func (s *simulation) reportShortfall(reporterID uint32, bodyNames string, answeredNodeIDs ...uint32) {
 	report := &wire.ReconcileReport{
 		Prefix: s.state.Map.PlacementGroups[0].Prefix, EpochFloor: s.state.Map.EpochFloor, IsComplete: true,
-		MissingCount: uint32(len(bodyNames)), MissingHashes: buildHashes(bodyNames), AnsweredNodeIds: answeredNodeIDs,
+		MissingCount: uint32(len(bodyNames)), MissingStorageIds: buildHashes(bodyNames), AnsweredNodeIds: answeredNodeIDs,
 	}
 	request := &wire.HeartbeatRequest{Incarnation: s.getNode(reporterID).record.Incarnation, Reports: []*wire.ReconcileReport{report}}
 	s.scheduler.HandleHeartbeat(s.state, reporterID, request, s.now)
@@ -33,7 +33,7 @@ func (s *simulation) reportShortfall(reporterID uint32, bodyNames string, answer
 func (s *simulation) requireMissing(expectedNames string) {
 	s.t.Helper()
 	require.EqualValues(s.t, len(expectedNames), s.getStatus().MissingBodyCount)
-	require.Equal(s.t, buildHashes(expectedNames), s.scheduler.ListLosses(1<<10).Missing.Hashes)
+	require.Equal(s.t, buildHashes(expectedNames), s.scheduler.ListLosses(1<<10).Missing.StorageIDs)
 }
 
 // newStalledSimulation returns the members of placement group 0 in a cluster whose nodes send no reports of their own.
@@ -66,7 +66,7 @@ func TestOneReportSufficesIfEverySourceAnswered(t *testing.T) {
 	s.requireMissing("ab")
 	s.reportShortfall(members[1], "b", members[0], members[2])
 	s.requireMissing("b")
-	require.Equal(t, body.HashSize, s.scheduler.missingBytes)
+	require.Equal(t, body.StorageIDSize, s.scheduler.missingBytes)
 	s.reportShortfall(members[2], "")
 	s.requireMissing("")
 	require.Zero(t, s.scheduler.missingBytes)
@@ -83,7 +83,7 @@ func TestMembersThatCannotReachEachOtherMissOnlyWhatAllLack(t *testing.T) {
 	}
 	s.reportShortfall(members[1], "e", members[2])
 	s.requireMissing("e")
-	require.Equal(t, 5*body.HashSize, s.scheduler.missingBytes)
+	require.Equal(t, 5*body.StorageIDSize, s.scheduler.missingBytes)
 }
 
 func TestBodyIsNotMissingWhileAPreviousMemberMayHoldIt(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/control/root"
 )
 
@@ -42,7 +42,7 @@ func (s *Scheduler) planFirstPlacement(now time.Time) []*root.Command {
 			nodeCount++
 		}
 	}
-	if len(allocator.domains) < clustermap.CopyCount || nodeCount < int(header.FirstStorageNodeCount) ||
+	if len(allocator.domains) < body.Replication.MemberCount || nodeCount < int(header.FirstStorageNodeCount) ||
 		header.FirstStorageNodeCount == 0 && now.Sub(s.lastRegistrationAt) < registrationPause {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (s *Scheduler) planFirstPlacement(now time.Time) []*root.Command {
 	placement := &root.Placement{}
 	for range header.FirstPlacementGroupCount {
 		var members []uint32
-		for slot := range clustermap.CopyCount {
+		for slot := range body.Replication.MemberCount {
 			member := allocator.selectDestination(members, slot)
 			allocator.addGroup(member)
 			members = append(members, member.Id)
@@ -162,7 +162,7 @@ func (p *placementPlan) repairGroup(index int) []uint32 {
 		}
 	}
 	blocksPuts := func(member *allocation) bool {
-		return !member.isWritable() && p.countWritable(members) < clustermap.MinDomainCount
+		return !member.isWritable() && !body.Replication.IsDurable(p.countWritable(members))
 	}
 	cannotComplete := func(member *allocation, slot int) bool {
 		return member.Id == group.Members[slot] && (member.isLost() || member.isFull() && p.state.Progress[index].ReconciledFloors[slot] == 0)

@@ -142,7 +142,7 @@ func TestMissingBodiesKeepPreviousMembers(t *testing.T) {
 	status := s.getStatus()
 	require.Equal(t, 128, status.PlacementGroups.Moving)
 	require.EqualValues(t, 2*128, status.MissingBodyCount, "each body counts once, not once per member")
-	hashes := s.scheduler.ListLosses(320).Missing.Hashes
+	hashes := s.scheduler.ListLosses(320).Missing.StorageIDs
 	require.Len(t, hashes, 320)
 	for _, node := range s.listStorage() {
 		node.missingCount = 0

@@ -165,7 +165,7 @@ func (s *simulation) sendHeartbeat(node *simulatedNode) {
 	for _, order := range node.orders {
 		if floor := s.state.Map.EpochFloor; order.MinEpochFloor <= floor && !node.isStalled {
 			request.Reports = append(request.Reports, &wire.ReconcileReport{
-				Prefix: order.Prefix, EpochFloor: floor, IsComplete: true, MissingCount: node.missingCount, MissingHashes: make([]byte, 32*node.missingCount),
+				Prefix: order.Prefix, EpochFloor: floor, IsComplete: true, MissingCount: node.missingCount, MissingStorageIds: make([]byte, 32*node.missingCount),
 			})
 			s.passCounts[order.Prefix]++
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
 const (
@@ -85,7 +85,7 @@ func (s *Scheduler) canExclude(slow *observedNode) bool {
 			remaining[node.Domain]++
 		}
 	}
-	return len(remaining) >= clustermap.MinDomainCount && remaining.countNodes(nodeCount)*maxLoadFactor >= nodeCount
+	return body.Replication.IsDurable(len(remaining)) && remaining.countNodes(nodeCount)*maxLoadFactor >= nodeCount
 }
 
 func (s *Scheduler) endExclusions(now time.Time) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -94,7 +94,7 @@ func (s *Scheduler) countPlacementGroups(counts *admin.PlacementGroups) map[uint
 				writableCount++
 			}
 		}
-		if writableCount < clustermap.MinDomainCount {
+		if !body.Replication.IsDurable(writableCount) {
 			counts.Unwritable++
 		}
 		for _, nodeID := range group.PreviousMembers {

@@ -23,12 +23,12 @@ func (c *Cluster) registerStorage(server *rpc.Server, nodeID uint32) {
 		response := &wire.StoreBodiesResponse{}
 		for _, item := range request.Items {
 			c.Stores = append(c.Stores, item)
-			if item.IsRenewal && c.RefusesAbsentRenewals && c.Bodies[nodeID][body.Hash(item.Hash)] == nil {
+			if item.IsReverification && c.RefusesAbsentRenewals && c.Bodies[nodeID][body.Hash(item.StorageId)] == nil {
 				response.Results = append(response.Results, &wire.StoreResult{Status: wire.StoreStatus_STORE_STATUS_ABSENT})
 				continue
 			}
-			if !item.IsRenewal {
-				c.Bodies[nodeID][body.Hash(item.Hash)], call.Attachment = bytes.Clone(call.Attachment[:item.Size]), call.Attachment[item.Size:]
+			if !item.IsReverification {
+				c.Bodies[nodeID][body.Hash(item.StorageId)], call.Attachment = bytes.Clone(call.Attachment[:item.Size]), call.Attachment[item.Size:]
 			}
 			response.Results = append(response.Results, &wire.StoreResult{Signature: []byte{byte(item.Epoch)}})
 		}
@@ -41,7 +41,7 @@ func (c *Cluster) registerStorage(server *rpc.Server, nodeID uint32) {
 		c.Mutex.Lock()
 		defer c.Mutex.Unlock()
 		response := &wire.FetchBodiesResponse{}
-		for hash := range slices.Chunk(request.Hashes, body.HashSize) {
+		for hash := range slices.Chunk(request.StorageIds, body.HashSize) {
 			data, size := c.Bodies[nodeID][body.Hash(hash)], int32(-1)
 			if data != nil {
 				c.FetchCount++
@@ -70,7 +70,7 @@ func (c *Cluster) registerChunks(server *rpc.Server, nodeID uint32) {
 		}
 		c.Mutex.Lock()
 		defer c.Mutex.Unlock()
-		hash := body.Hash(request.Hash)
+		hash := body.Hash(request.StorageId)
 		data := c.Bodies[nodeID][hash]
 		if data == nil {
 			return &wire.FetchChunksResponse{}, nil

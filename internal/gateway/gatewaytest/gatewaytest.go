@@ -100,7 +100,7 @@ func lookUpHeads(_ context.Context, _ *rpc.Incoming, request *wire.LookupRequest
 		head := &wire.Head{Version: 1, Hash: make([]byte, body.HashSize), Metadata: indexKey}
 		if bytes.HasSuffix(indexKey, []byte(ValueKey)) {
 			hash := body.Sum(Value)
-			head = &wire.Head{Version: 1, Hash: hash[:], Size: uint32(len(Value)), Witnesses: []uint32{1}}
+			head = &wire.Head{Version: 1, Hash: hash[:], Size: uint32(len(Value)), ReceiptNodeIds: []uint32{1}}
 		}
 		encoded, err := head.MarshalVT()
 		if err != nil {

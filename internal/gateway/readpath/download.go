@@ -80,7 +80,7 @@ func (d *Download) startHold() {
 	if d.Len() <= maxWindowBytes {
 		delay = singleWindowHoldDelay
 	}
-	d.hold = d.reader.service.storage.StartHold(body.Hash(d.head.Hash), delay)
+	d.hold = d.reader.service.storage.StartHold(d.head.GetBodyRef().StorageID, delay)
 }
 
 func (d *Download) close() {

@@ -40,7 +40,7 @@ func TestDownloadKeepsItsWindowIfItsHoldIsLate(t *testing.T) {
 	download, err := c.openRange(t, body.Range{Start: body.ChunkSize, End: len(value)}) // A part of a piece is not cached.
 	require.NoError(t, err)
 	download.hold.Release()
-	download.hold = c.service.storage.StartHold(body.Sum(value), -time.Second) // as after a pause of 1 s
+	download.hold = c.service.storage.StartHold(body.ComputeStorageID(value), -time.Second) // as after a pause of 1 s
 	c.RunLocked(func() {
 		for _, bodies := range c.Bodies {
 			clear(bodies)
@@ -59,7 +59,7 @@ func TestDownloadFetchesAgainIfTooManyWindowsAreKept(t *testing.T) {
 	download, err := c.openRange(t, body.Range{Start: body.ChunkSize, End: len(value)})
 	require.NoError(t, err)
 	download.hold.Release()
-	download.hold = c.service.storage.StartHold(body.Sum(value), -time.Second)
+	download.hold = c.service.storage.StartHold(body.ComputeStorageID(value), -time.Second)
 	data, err := download.peekBytes()
 	require.NoError(t, err)
 	require.NoError(t, download.writeBytes(&fakecluster.RecordingOutput{IsSlow: true}, data))
@@ -77,7 +77,7 @@ func TestHoldIsRepeatedAfterARestartOfAMember(t *testing.T) {
 			return isReached
 		}, timeout, time.Millisecond)
 	}
-	hold := c.service.storage.StartHold(body.Hash{1}, 0)
+	hold := c.service.storage.StartHold(body.StorageID{1}, 0)
 	defer hold.Release()
 	waitForRequests(1, time.Minute)
 	restarted := c.Base.Maps.Get().Nodes[fakecluster.StorageIDs[0]].CloneVT()

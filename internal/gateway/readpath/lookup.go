@@ -96,4 +96,4 @@ func decodeHead(head *wire.Head, encoded []byte) (*wire.Head, error) {
 	return head, nil
 }
 
-func resetHead(head *wire.Head) { *head = wire.Head{Witnesses: head.Witnesses[:0]} }
+func resetHead(head *wire.Head) { *head = wire.Head{ReceiptNodeIds: head.ReceiptNodeIds[:0]} }

@@ -29,7 +29,7 @@ const (
 	maxWindowPollDelay = 100 * time.Millisecond
 )
 
-// ErrTooFewCopies reports that a Certification with IsRenewalOnly needs the body's bytes or a repair.
+// ErrTooFewCopies reports that a Certification with IsReverificationOnly needs the body's bytes or a repair.
 var ErrTooFewCopies = errors.New("too few members of its placement group have the value; retry, or upload it")
 
 var (
@@ -52,6 +52,9 @@ type Upload struct {
 	// mayBeQueued is set after a failed call, whose connection may still read Parts.
 	mayBeQueued atomic.Bool
 }
+
+// GetBodyRef returns where and how the upload is stored.
+func (u *Upload) GetBodyRef() body.Ref { return body.NewRef(u.Hash, uint32(u.Size)) }
 
 // Release ends one use of the upload.
 func (u *Upload) Release() {
@@ -80,8 +83,8 @@ type Certification struct {
 	Upload   *Upload
 	// IsDuplicate makes the next round ask all members to verify their copies again. It must follow from the tenant's own keys.
 	IsDuplicate bool
-	// IsRenewalOnly is set if Upload has no bytes.
-	IsRenewalOnly bool
+	// IsReverificationOnly is set if Upload has no bytes.
+	IsReverificationOnly bool
 	// Epoch is that of the last receipts. The next round uses it unless the placement group needs a newer one.
 	Epoch uint64
 	// holders probably stored the body in an earlier round, and are asked only to verify it again.
@@ -96,6 +99,7 @@ type Certification struct {
 type storeRound struct {
 	epoch  uint64
 	upload *Upload
+	ref    body.Ref
 	waiter *eventloop.Task
 	timing peerhealth.StoreRound
 	// The node cacheNodeID caches the body for tenantID.
@@ -107,19 +111,19 @@ type storeRound struct {
 	storedCount int
 
 	// A round is cold in the CPU cache at each step, so it holds the arrays of its slices.
-	resultArray [clustermap.CopyCount]storeResult
-	targetArray [clustermap.CopyCount]uint32
-	receipts    [clustermap.MinDomainCount]wire.Receipt
+	resultArray [body.MaxMemberCount]storeResult
+	targetArray [body.MaxMemberCount]uint32
+	receipts    [body.MaxMemberCount]wire.Receipt
 }
 
 // addResult wakes the waiter only for a failure, and for the receipt that completes the round.
 func (r *storeRound) addResult(result storeResult) {
 	r.mutex.Lock()
-	isComplete := r.storedCount >= clustermap.MinDomainCount
+	isComplete := r.ref.GetRedundancy().IsDurable(r.storedCount)
 	if r.results = append(r.results, result); result.isStored() {
 		r.storedCount++
 	}
-	shouldWake := !isComplete && (!result.isStored() || r.storedCount == clustermap.MinDomainCount)
+	shouldWake := !isComplete && (!result.isStored() || r.ref.GetRedundancy().IsDurable(r.storedCount))
 	r.mutex.Unlock()
 	if shouldWake {
 		r.waiter.Wake()
@@ -160,26 +164,27 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 		return nil, err
 	}
 	current, upload := c.Maps.Get(), certification.Upload
-	group := current.FindPlacementGroup(upload.Hash)
-	if len(group.GetMembers()) < clustermap.MinDomainCount {
+	ref := upload.GetBodyRef()
+	group := current.FindPlacementGroup(ref.StorageID)
+	if !ref.GetRedundancy().IsDurable(len(group.GetMembers())) {
 		return nil, errors.New("the cluster has too few storage nodes; start or add some")
 	}
 	certification.Epoch = max(cmp.Or(certification.Epoch, c.settledEpoch.Load()), current.EpochFloor, group.ChangedEpoch)
-	round := &storeRound{epoch: certification.Epoch, upload: upload, waiter: task}
-	round.tenantID, round.cacheNodeID = certification.TenantID, selectCacheNode(group.Members, upload.Hash, upload.Size)
+	round := &storeRound{epoch: certification.Epoch, upload: upload, ref: ref, waiter: task}
+	round.tenantID, round.cacheNodeID = certification.TenantID, selectCacheNode(group.Members, ref)
 	round.results = round.resultArray[:0]
-	if certification.IsDuplicate || certification.IsRenewalOnly {
+	if certification.IsDuplicate || certification.IsReverificationOnly {
 		certification.holders, certification.IsDuplicate = slices.Clone(group.Members), false
 	}
 	pendingCount := c.startStores(round, current, group.Members, certification.holders)
 
-	receipts, cause := make([]*wire.Receipt, 0, clustermap.MinDomainCount), errTooFewAnswers
+	receipts, cause := make([]*wire.Receipt, 0, ref.GetRedundancy().DurableCount), errTooFewAnswers
 	fullCount := 0
 	var addedIDs []uint32
 	for len(receipts) < cap(receipts) && len(receipts)+pendingCount >= cap(receipts) {
 		result, hasResult := round.takeResult()
 		if !hasResult && !task.WaitUntil(time.Now().Add(roundCheckInterval), func() bool { result, hasResult = round.takeResult(); return hasResult }) {
-			if c.Maps.Get().FindPlacementGroup(upload.Hash).ChangedEpoch > round.epoch {
+			if c.Maps.Get().FindPlacementGroup(ref.StorageID).ChangedEpoch > round.epoch {
 				cause = errPlacementChanged
 				break
 			} else if time.Now().After(deadline) {
@@ -203,7 +208,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 				return nil, ErrFull
 			}
 		}
-		if certification.IsRenewalOnly && result.status == wire.StoreStatus_STORE_STATUS_ABSENT && len(receipts)+pendingCount < cap(receipts) {
+		if certification.IsReverificationOnly && result.status == wire.StoreStatus_STORE_STATUS_ABSENT && len(receipts)+pendingCount < cap(receipts) {
 			return nil, ErrTooFewCopies
 		}
 		cause = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
@@ -223,19 +228,19 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 
 // waitForWindows waits until enough members for a certificate can be sent the body, so one slow member delays no put.
 func (c *Client) waitForWindows(task *eventloop.Task, certification *Certification, deadline time.Time) error {
-	if certification.IsDuplicate || certification.IsRenewalOnly {
+	if certification.IsDuplicate || certification.IsReverificationOnly {
 		return nil
 	}
-	lane := selectStoreLane(certification.Upload.Size)
+	lane, ref := selectStoreLane(certification.Upload.Size), certification.Upload.GetBodyRef()
 	for delay := minWindowPollDelay; ; delay = min(2*delay, maxWindowPollDelay) {
 		current, now, openCount := c.Maps.Get(), time.Now(), 0
-		targets := selectTargets(make([]uint32, 0, clustermap.CopyCount), current, current.FindPlacementGroup(certification.Upload.Hash).GetMembers())
+		targets := selectTargets(make([]uint32, 0, body.MaxMemberCount), current, current.FindPlacementGroup(ref.StorageID).GetMembers())
 		for _, nodeID := range targets {
 			if slices.Contains(certification.holders, nodeID) || c.health.IsWindowOpen(nodeID, lane, now, deadline) {
 				openCount++
 			}
 		}
-		if openCount >= min(len(targets), clustermap.MinDomainCount) {
+		if openCount >= min(len(targets), ref.GetRedundancy().DurableCount) {
 			return nil
 		}
 		if deadline.Sub(now) <= delay {
@@ -256,14 +261,14 @@ func selectStoreLane(size int) rpc.Lane {
 func selectTargets(scratch []uint32, current *clustermap.Map, members []uint32) []uint32 {
 	// A skipped member needs no report of damage: its return or replacement has a later epoch, and is reconciled.
 	targets := slices.DeleteFunc(append(scratch, members...), func(nodeID uint32) bool { return !current.IsUp(nodeID) })
-	if len(targets) < clustermap.MinDomainCount {
+	if !body.Replication.IsDurable(len(targets)) {
 		return members
 	}
 	return targets
 }
 
 func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
-	targets := selectTargets(make([]uint32, 0, clustermap.CopyCount), current, members)
+	targets := selectTargets(make([]uint32, 0, body.MaxMemberCount), current, members)
 	round.timing = peerhealth.StoreRound{
 		StartedAt: time.Now(), TransferTime: estimateTransferTime(round.upload.Size),
 		PendingNodeIDs: append(round.targetArray[:0], targets...), HasReverification: len(holders) > 0,
@@ -331,7 +336,7 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 	byteCount := 0
 	for index, task := range tasks {
 		item := &items[index]
-		item.Hash, item.Size, item.Epoch, item.IsRenewal = task.upload.Hash[:], uint32(task.upload.Size), task.epoch, task.isReverification
+		item.StorageId, item.Size, item.Epoch, item.IsReverification = task.ref.StorageID[:], task.ref.Size, task.epoch, task.isReverification
 		if request.Items[index] = item; nodeID == task.cacheNodeID {
 			item.CacheTenantId = task.tenantID
 		}
@@ -358,7 +363,7 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 				result.status, result.signature, result.mapEpoch = response.Results[index].Status, response.Results[index].Signature, response.MapEpoch
 			}
 			if !result.isStored() {
-				c.damage.add(c.Maps.Get().FindPlacementGroup(task.upload.Hash).Prefix, nodeID)
+				c.damage.add(c.Maps.Get().FindPlacementGroup(task.ref.StorageID).Prefix, nodeID)
 			} else if !task.isReverification {
 				c.fullNodes.recordWrite(nodeID, task.upload.Size, task.timing.StartedAt)
 			}

@@ -76,14 +76,14 @@ type Holders struct {
 func (c *Client) ListHolders(head *wire.Head, isFirstOnly bool) (holders Holders) {
 	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
 	defer cancel()
-	current := c.Maps.Get()
+	current, id := c.Maps.Get(), head.GetBodyRef().StorageID
 	sources := c.listSources(current, head, rpc.LaneData, verifyTimeout)
 	slices.Sort(sources)
 	responses := make([]*wire.VerifyBodyResponse, len(sources))
 	var calls sync.WaitGroup
 	for index, nodeID := range sources {
 		calls.Go(func() {
-			response, err := wire.VerifyBody.Call(ctx, c.Router.Client, current.GetTarget(nodeID), &wire.VerifyBodyRequest{Hash: head.Hash})
+			response, err := wire.VerifyBody.Call(ctx, c.Router.Client, current.GetTarget(nodeID), &wire.VerifyBodyRequest{StorageId: id[:]})
 			if err != nil {
 				return
 			}

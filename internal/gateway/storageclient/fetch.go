@@ -38,8 +38,7 @@ type FetchResult struct {
 type bodyFetch struct {
 	client     *Client
 	tenantID   uint64
-	hash       body.Hash
-	size       int
+	ref        body.Ref
 	selected   body.Range
 	tree       body.Tree
 	lane       rpc.Lane
@@ -60,7 +59,7 @@ type bodyFetch struct {
 // by the deadline and possibly before it returns. done must not block.
 func (c *Client) StartFetch(request FetchRequest, done func(FetchResult)) {
 	f := &bodyFetch{
-		client: c, tenantID: request.TenantID, hash: body.Hash(request.Head.Hash), size: int(request.Head.Size), selected: request.Range,
+		client: c, tenantID: request.TenantID, ref: request.Head.GetBodyRef(), selected: request.Range,
 		tree: request.Tree, deadline: request.Deadline, done: done,
 	}
 	f.lane, f.timer = selectFetchLane(request), c.Loop.NewTimer(f.handleTimeout)
@@ -145,7 +144,7 @@ func (f *bodyFetch) recordResult(result FetchResult) {
 
 func (f *bodyFetch) fail(cause error) {
 	f.finish(FetchResult{Err: apierror.Errorf(apierror.KindUnavailable, "body_unavailable",
-		"none of %d storage nodes supplied body %s: %v", len(f.sources), f.hash, cause)})
+		"none of %d storage nodes supplied body %s: %v", len(f.sources), f.ref.Hash, cause)})
 }
 
 func (f *bodyFetch) finish(result FetchResult) {

@@ -48,8 +48,8 @@ func (c *Client) sendFetch(task fetchTask) {
 		return
 	}
 	request := &wire.FetchChunksRequest{
-		Hash: task.hash[:], Start: uint32(task.selected.Start), End: uint32(task.selected.End),
-		NeedsTree: task.tree == nil && task.selected.Len() < task.size,
+		StorageId: task.ref.StorageID[:], Start: uint32(task.selected.Start), End: uint32(task.selected.End),
+		NeedsTree: task.tree == nil && task.selected.Len() < int(task.ref.Size),
 	}
 	start := time.Now()
 	c.health.StartFetch(task.nodeID, task.lane, start)
@@ -65,14 +65,14 @@ func (c *Client) sendFetch(task fetchTask) {
 }
 
 func (c *Client) sendFetches(tasks []fetchTask) {
-	describe := func(task fetchTask) (uint32, int) { return task.nodeID, task.size + batchItemOverhead }
+	describe := func(task fetchTask) (uint32, int) { return task.nodeID, int(task.ref.Size) + batchItemOverhead }
 	eventloop.SplitBatch(tasks, wire.MaxFetchBatchBytes, describe, c.sendFetchBatch)
 }
 
 func (c *Client) sendFetchBatch(nodeID uint32, tasks []fetchTask) {
-	request := &wire.FetchBodiesRequest{Hashes: make([]byte, 0, len(tasks)*body.HashSize), CacheTenantIds: make([]uint64, len(tasks))}
+	request := &wire.FetchBodiesRequest{StorageIds: make([]byte, 0, len(tasks)*body.StorageIDSize), CacheTenantIds: make([]uint64, len(tasks))}
 	for index, task := range tasks {
-		if request.Hashes = append(request.Hashes, task.hash[:]...); task.size <= wire.MaxCachedValueSize {
+		if request.StorageIds = append(request.StorageIds, task.ref.StorageID[:]...); int(task.ref.Size) <= wire.MaxCachedValueSize {
 			request.CacheTenantIds[index] = task.tenantID
 		}
 	}
@@ -110,21 +110,21 @@ func (t fetchTask) receiveData(source io.Reader, size int, receivedTree body.Tre
 		return
 	}
 	if buffer.Put(data); errors.Is(err, body.ErrCorrupt) {
-		c.Logger.Warn("storage node returned a corrupt body", "node_id", t.nodeID, "hash", t.hash.String(), "error", err)
+		c.Logger.Warn("storage node returned a corrupt body", "node_id", t.nodeID, "hash", t.ref.Hash.String(), "error", err)
 		// The node re-hashes its copy, which drops it and starts its repair.
-		wire.VerifyBody.Start(c.Router.Client, c.Maps.Get().GetTarget(t.nodeID), &wire.VerifyBodyRequest{Hash: t.hash[:], WasCorrupt: true}, nil,
+		wire.VerifyBody.Start(c.Router.Client, c.Maps.Get().GetTarget(t.nodeID), &wire.VerifyBodyRequest{StorageId: t.ref.StorageID[:], WasCorrupt: true}, nil,
 			transferTimeout, func(*wire.VerifyBodyResponse, error) {})
 	}
 	t.recordResult(FetchResult{Err: err})
 }
 
 func (f *bodyFetch) readAndVerify(source io.Reader, data []byte, receivedTree body.Tree) (body.Tree, error) {
-	if f.selected.Len() == f.size {
-		return body.ReadAndVerify(source, data, f.hash)
+	if f.selected.Len() == int(f.ref.Size) {
+		return body.ReadAndVerify(source, data, f.ref.Hash)
 	}
 	tree := f.tree
 	if tree == nil {
-		if err := receivedTree.Verify(f.hash, f.size); err != nil {
+		if err := receivedTree.Verify(f.ref.Hash, int(f.ref.Size)); err != nil {
 			return nil, err
 		}
 		tree = receivedTree

@@ -63,7 +63,7 @@ func TestHedgeIsPostponedWhileTheGatewayIsBehind(t *testing.T) {
 				}
 				return checkCount <= testCase.behindCount
 			}
-			head := &wire.Head{Hash: make([]byte, body.HashSize), Witnesses: []uint32{1, 2}}
+			head := &wire.Head{Hash: make([]byte, body.HashSize), ReceiptNodeIds: []uint32{1, 2}}
 			c.StartFetch(FetchRequest{Head: head, Deadline: time.Now().Add(testCase.timeout)}, func(result FetchResult) { results <- result })
 			require.Equal(t, testCase.timeout == 0, (<-results).Err != nil)
 			require.Equal(t, testCase.expectedCheckCount, checkCount)

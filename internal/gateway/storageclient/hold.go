@@ -28,7 +28,7 @@ const (
 // Hold keeps storage nodes from collecting the body of a download, although its key is replaced.
 type Hold struct {
 	client     *Client
-	hash       body.Hash
+	id         body.StorageID
 	downloadID uint64
 	dueAt      time.Time
 
@@ -43,8 +43,8 @@ type Hold struct {
 }
 
 // StartHold holds the body from delay on, until Release. It waits for no node.
-func (c *Client) StartHold(hash body.Hash, delay time.Duration) *Hold {
-	h := &Hold{client: c, hash: hash, downloadID: rand.Uint64(), dueAt: time.Now().Add(delay)}
+func (c *Client) StartHold(id body.StorageID, delay time.Duration) *Hold {
+	h := &Hold{client: c, id: id, downloadID: rand.Uint64(), dueAt: time.Now().Add(delay)}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.timer = time.AfterFunc(delay, h.renew)
@@ -77,7 +77,7 @@ func (h *Hold) detectRestart() bool {
 }
 
 func (h *Hold) listNodeIDs(current *clustermap.Map) []uint32 {
-	group := current.FindPlacementGroup(h.hash)
+	group := current.FindPlacementGroup(h.id)
 	return slices.Concat(group.GetMembers(), group.GetPreviousMembers())
 }
 
@@ -103,7 +103,7 @@ func (h *Hold) sendDuration(duration time.Duration) {
 	if !current.HasFeatureLevel(release.FeatureLevel2) {
 		return
 	}
-	request := &wire.HoldBodyRequest{Hash: h.hash[:], DownloadId: h.downloadID, DurationMs: uint32(duration.Milliseconds())}
+	request := &wire.HoldBodyRequest{StorageId: h.id[:], DownloadId: h.downloadID, DurationMs: uint32(duration.Milliseconds())}
 	for _, nodeID := range h.listNodeIDs(current) {
 		wire.HoldBody.Start(h.client.Router.Client, current.GetTarget(nodeID), request, nil, transferTimeout, func(*wire.Empty, error) {})
 	}

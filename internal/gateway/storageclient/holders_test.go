@@ -37,7 +37,7 @@ func startHolders(t *testing.T) (*Client, *wire.Head) {
 		server.Serve()
 		t.Cleanup(server.Close)
 		delta.Nodes = append(delta.Nodes, &wire.Node{Id: issued.Identity.NodeID, Name: name, Domain: name, Role: wire.Role_ROLE_STORAGE, Address: server.Address()})
-		head.Witnesses = append(head.Witnesses, issued.Identity.NodeID)
+		head.ReceiptNodeIds = append(head.ReceiptNodeIds, issued.Identity.NodeID)
 	}
 	issued, err := authority.Issue("gateway", credentials.RoleGateway, "domain")
 	require.NoError(t, err)

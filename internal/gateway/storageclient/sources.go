@@ -20,21 +20,22 @@ const (
 
 // selectCacheNode returns the member that keeps a small body in memory, or 0. With one such member, the nodes' caches
 // hold three times as many bodies.
-func selectCacheNode(members []uint32, hash body.Hash, size int) uint32 {
-	if len(members) == 0 || size > wire.MaxCachedValueSize {
+func selectCacheNode(members []uint32, ref body.Ref) uint32 {
+	if len(members) == 0 || ref.Size > wire.MaxCachedValueSize {
 		return 0
 	}
-	return members[int(hash[body.HashSize-1])%len(members)]
+	return members[int(ref.StorageID[body.StorageIDSize-1])%len(members)]
 }
 
 // listSources returns every node that may hold the body, the most promising first. A node is slow if a fetch
 // on lane has waited for maxDelay, and the gateway has read all of its responses.
 func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.Lane, maxDelay time.Duration) []uint32 {
-	group := current.FindPlacementGroup(body.Hash(head.Hash))
-	cacheNodeID := selectCacheNode(group.GetMembers(), body.Hash(head.Hash), int(head.Size))
+	ref := head.GetBodyRef()
+	group := current.FindPlacementGroup(ref.StorageID)
+	cacheNodeID := selectCacheNode(group.GetMembers(), ref)
 	now := time.Now()
 	var ranked []uint64 // each has a rank in its upper half and a node id in its lower half
-	for position, nodeID := range slices.Concat(head.Witnesses, group.GetMembers(), group.GetPreviousMembers()) {
+	for position, nodeID := range slices.Concat(head.ReceiptNodeIds, group.GetMembers(), group.GetPreviousMembers()) {
 		node := current.Nodes[nodeID]
 		if node == nil || node.State == wire.NodeState_NODE_STATE_REMOVED || slices.ContainsFunc(ranked, func(entry uint64) bool { return uint32(entry) == nodeID }) {
 			continue

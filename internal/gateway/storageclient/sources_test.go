@@ -22,7 +22,7 @@ func TestSourceIsAskedLastWhileItsLaneHasAnOverdueFetch(t *testing.T) {
 	c.hasUnreadInput = func(rpc.Target, rpc.Lane) bool { return hasUnreadInput }
 	listSources := func(lane rpc.Lane) []uint32 {
 		current := &clustermap.Map{Nodes: map[uint32]*wire.Node{1: {Id: 1}, 2: {Id: 2}}}
-		return c.listSources(current, &wire.Head{Hash: make([]byte, body.HashSize), Witnesses: []uint32{1, 2}}, lane, time.Minute)
+		return c.listSources(current, &wire.Head{Hash: make([]byte, body.HashSize), ReceiptNodeIds: []uint32{1, 2}}, lane, time.Minute)
 	}
 	now := time.Now()
 	starts := []time.Time{now.Add(-2 * time.Hour), now.Add(-time.Hour), now, now}

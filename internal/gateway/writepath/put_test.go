@@ -113,7 +113,7 @@ func TestStaleEpochRenewsReceiptsWithoutAnotherUpload(t *testing.T) {
 	require.NoError(t, c.putValue(t, "value", limits.AnswerTimeout))
 	c.Mutex.Lock()
 	defer c.Mutex.Unlock()
-	require.Len(t, slices.DeleteFunc(c.Stores, (*wire.StoreItem).GetIsRenewal), 2)
+	require.Len(t, slices.DeleteFunc(c.Stores, (*wire.StoreItem).GetIsReverification), 2)
 }
 
 func TestStoreRoundWithSilentMembersEnds(t *testing.T) {
@@ -193,7 +193,7 @@ func TestPutOfTheKeysCurrentValueOnlyRenewsReceipts(t *testing.T) {
 			c.Mutex.Lock()
 			defer c.Mutex.Unlock()
 			require.GreaterOrEqual(t, len(c.Stores), 2)
-			require.False(t, slices.ContainsFunc(c.Stores, func(item *wire.StoreItem) bool { return item.IsRenewal != test.isRenewal }))
+			require.False(t, slices.ContainsFunc(c.Stores, func(item *wire.StoreItem) bool { return item.IsReverification != test.isRenewal }))
 		})
 	}
 }

@@ -16,7 +16,7 @@ var errGroupSilent = errors.New("the index group does not answer, and other requ
 // fetchGroupTime fails with errGroupSilent if pending must give up, so that one group's outage does not fail the puts to others.
 func (w *Writer) fetchGroupTime(pending *pendingWrite) error {
 	s := w.service
-	if pending.getValueSize() <= admission.MaxUnreservedBytes || pending.certification.IsRenewalOnly {
+	if pending.getValueSize() <= admission.MaxUnreservedBytes || pending.certification.IsReverificationOnly {
 		return s.index.FetchGroupTime(w.request.Task, pending.GroupID, w.request.Deadline)
 	}
 	if pending.firstTimeRequestAt.IsZero() {

@@ -27,7 +27,7 @@ const (
 // at any time, also during a reconciliation that started with an older floor.
 type Table struct{ shards [shardCount]shard }
 
-// shard holds the pins of the hashes that share their first byte.
+// shard holds the pins of the ids that share their first byte.
 type shard struct {
 	mutex     sync.Mutex
 	baseEpoch uint64
@@ -38,15 +38,15 @@ type shard struct {
 	holds      holdSet
 }
 
-// bodyPin applies to all hashes of its shard for which getKey returns key.
+// bodyPin applies to all ids of its shard for which getKey returns key.
 type bodyPin struct{ key, epoch uint64 }
 
-func getKey(hash *body.Hash) uint64 { return binary.LittleEndian.Uint64(hash[8:]) }
+func getKey(id *body.StorageID) uint64 { return binary.LittleEndian.Uint64(id[8:]) }
 
-// Raise pins hash at epoch or later. Once it returns, no DeleteUnpinned call with a minEpoch of at most
+// Raise pins id at epoch or later. Once it returns, no DeleteUnpinned call with a minEpoch of at most
 // epoch deletes the body. Pins below epochFloor are the first to be merged.
-func (t *Table) Raise(hash body.Hash, epoch, epochFloor uint64) {
-	shard, key := &t.shards[hash[0]], getKey(&hash)
+func (t *Table) Raise(id body.StorageID, epoch, epochFloor uint64) {
+	shard, key := &t.shards[id[0]], getKey(&id)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if epoch <= shard.baseEpoch {
@@ -87,9 +87,9 @@ func (s *shard) sortPins() {
 	}
 }
 
-func (s *shard) getEpoch(hash *body.Hash) uint64 {
+func (s *shard) getEpoch(id *body.StorageID) uint64 {
 	s.sortPins()
-	if index, ok := slices.BinarySearchFunc(s.pins, getKey(hash), func(pin bodyPin, key uint64) int { return cmp.Compare(pin.key, key) }); ok {
+	if index, ok := slices.BinarySearchFunc(s.pins, getKey(id), func(pin bodyPin, key uint64) int { return cmp.Compare(pin.key, key) }); ok {
 		return max(s.baseEpoch, s.pins[index].epoch)
 	}
 	return s.baseEpoch
@@ -105,29 +105,29 @@ func (t *Table) RaiseAll(epoch uint64) {
 	}
 }
 
-// DeleteUnpinned passes to deleteBodies, in batches, the hashes that are neither held nor pinned at minEpoch or later.
-// deleteBodies runs under the lock that Raise takes, and its error ends the call. hashes should be sorted.
-func (t *Table) DeleteUnpinned(hashes []body.Hash, minEpoch uint64, deleteBodies func([]body.Hash) error) error {
-	for len(hashes) > 0 {
+// DeleteUnpinned passes to deleteBodies, in batches, the ids that are neither held nor pinned at minEpoch or later.
+// deleteBodies runs under the lock that Raise takes, and its error ends the call. ids should be sorted.
+func (t *Table) DeleteUnpinned(ids []body.StorageID, minEpoch uint64, deleteBodies func([]body.StorageID) error) error {
+	for len(ids) > 0 {
 		count := 1
-		for count < min(len(hashes), deleteBatchSize) && hashes[count][0] == hashes[0][0] {
+		for count < min(len(ids), deleteBatchSize) && ids[count][0] == ids[0][0] {
 			count++
 		}
-		if err := t.shards[hashes[0][0]].deleteUnpinned(hashes[:count], minEpoch, deleteBodies); err != nil {
+		if err := t.shards[ids[0][0]].deleteUnpinned(ids[:count], minEpoch, deleteBodies); err != nil {
 			return err
 		}
-		hashes = hashes[count:]
+		ids = ids[count:]
 	}
 	return nil
 }
 
-func (s *shard) deleteUnpinned(hashes []body.Hash, minEpoch uint64, deleteBodies func([]body.Hash) error) error {
-	unpinned := make([]body.Hash, 0, len(hashes))
+func (s *shard) deleteUnpinned(ids []body.StorageID, minEpoch uint64, deleteBodies func([]body.StorageID) error) error {
+	unpinned := make([]body.StorageID, 0, len(ids))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, hash := range hashes {
-		if s.getEpoch(&hash) < minEpoch && !s.holds.contains(hash) {
-			unpinned = append(unpinned, hash)
+	for _, id := range ids {
+		if s.getEpoch(&id) < minEpoch && !s.holds.contains(id) {
+			unpinned = append(unpinned, id)
 		}
 	}
 	if len(unpinned) == 0 {

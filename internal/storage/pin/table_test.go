@@ -11,13 +11,13 @@ import (
 )
 
 // newHash returns hashes of one shard.
-func newHash(number int) (hash body.Hash) {
-	binary.LittleEndian.PutUint64(hash[8:], uint64(number))
-	return hash
+func newHash(number int) (id body.StorageID) {
+	binary.LittleEndian.PutUint64(id[8:], uint64(number))
+	return id
 }
 
-func isDeletable(table *Table, hash body.Hash, minEpoch uint64) (isDeleted bool) {
-	_ = table.DeleteUnpinned([]body.Hash{hash}, minEpoch, func([]body.Hash) error {
+func isDeletable(table *Table, id body.StorageID, minEpoch uint64) (isDeleted bool) {
+	_ = table.DeleteUnpinned([]body.StorageID{id}, minEpoch, func([]body.StorageID) error {
 		isDeleted = true
 		return nil
 	})
@@ -60,23 +60,23 @@ func TestRaiseAllPinsEveryBody(t *testing.T) {
 	table := &Table{}
 	table.RaiseAll(5)
 	table.RaiseAll(3)
-	require.False(t, isDeletable(table, body.Hash{200}, 5))
-	require.True(t, isDeletable(table, body.Hash{200}, 6))
+	require.False(t, isDeletable(table, body.StorageID{200}, 5))
+	require.True(t, isDeletable(table, body.StorageID{200}, 6))
 }
 
 func TestDeleteUnpinnedChecksEachHashInItsOwnShard(t *testing.T) {
 	table := &Table{}
-	var hashes, expected, deleted []body.Hash
+	var ids, expected, deleted []body.StorageID
 	for number := range 1000 {
-		hash := newHash(number)
-		hash[0] = byte(number / 100)
-		if hashes = append(hashes, hash); number%3 == 0 {
-			table.Raise(hash, 2, 0)
+		id := newHash(number)
+		id[0] = byte(number / 100)
+		if ids = append(ids, id); number%3 == 0 {
+			table.Raise(id, 2, 0)
 		} else {
-			expected = append(expected, hash)
+			expected = append(expected, id)
 		}
 	}
-	require.NoError(t, table.DeleteUnpinned(hashes, 2, func(unpinned []body.Hash) error {
+	require.NoError(t, table.DeleteUnpinned(ids, 2, func(unpinned []body.StorageID) error {
 		deleted = append(deleted, unpinned...)
 		return nil
 	}))

@@ -21,12 +21,12 @@ import (
 // Store holds the node's copies. *segment.Store implements it.
 type Store interface {
 	// Has reports whether the node has an fsynced copy.
-	Has(hash body.Hash) bool
-	// List returns the hashes with the prefix in ascending order.
-	List(prefix body.Prefix) []body.Hash
+	Has(id body.StorageID) bool
+	// List returns the ids with the prefix in ascending order.
+	List(prefix body.Prefix) []body.StorageID
 	// PutForRepair returns nil only when every body is fsynced.
 	PutForRepair(bodies []segment.Body) error
-	Delete(hashes []body.Hash) (deletedCount int, err error)
+	Delete(ids []body.StorageID) (deletedCount int, err error)
 }
 
 // ReplicaResponse is the response of the replica on the node NodeID.

@@ -67,15 +67,15 @@ func (r *Reconciler) dropCopies(ctx context.Context, prefix body.Prefix, holding
 		return false
 	}
 	var err error
-	hashes := r.config.Store.List(prefix)
-	if len(hashes) > 0 {
+	ids := r.config.Store.List(prefix)
+	if len(ids) > 0 {
 		err = r.confirmDrop(ctx, holdings, current, prefix)
 	}
 	if err != nil {
 		r.config.Logger.Debug("cannot confirm a drop", "error", err)
 	} else {
 		// A later map may make the node a member again. The puts that it then accepts have later epochs.
-		err = r.deleteUnpinned(hashes, current.Epoch+1)
+		err = r.deleteUnpinned(ids, current.Epoch+1)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

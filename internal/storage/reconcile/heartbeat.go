@@ -17,7 +17,7 @@ type outbox struct {
 	// damaged maps an encoded prefix to whether it has been marked again since a heartbeat took it.
 	damaged map[uint32]bool
 	// restoring has the bodies that were lost since the last heartbeat, unless all restores have finished.
-	restoring []body.Hash
+	restoring []body.StorageID
 }
 
 func (o *outbox) findReport(prefix uint32) int {
@@ -32,12 +32,12 @@ func (o *outbox) addReport(report *wire.ReconcileReport) {
 	}
 }
 
-// markDamaged requests a reconciliation of the placement group of hash. The caller holds the mutex.
-func (r *Reconciler) markDamaged(hash body.Hash) {
+// markDamaged requests a reconciliation of the placement group of id. The caller holds the mutex.
+func (r *Reconciler) markDamaged(id body.StorageID) {
 	if r.outbox.damaged == nil {
 		r.outbox.damaged = map[uint32]bool{}
 	}
-	r.outbox.damaged[hash.Prefix(r.config.GetMap().PrefixLength).Encode()] = true
+	r.outbox.damaged[id.Prefix(r.config.GetMap().PrefixLength).Encode()] = true
 }
 
 // FillHeartbeat adds the history point, and the undelivered reports and damaged prefixes, to request.
@@ -54,8 +54,8 @@ func (r *Reconciler) FillHeartbeat(request *wire.HeartbeatRequest) {
 		}
 		request.Reports = append(request.Reports, report)
 	}
-	for _, hash := range r.outbox.restoring {
-		r.markDamaged(hash)
+	for _, id := range r.outbox.restoring {
+		r.markDamaged(id)
 	}
 	r.outbox.restoring = nil
 	request.DamagedPrefixes = slices.Sorted(maps.Keys(r.outbox.damaged))

@@ -120,7 +120,7 @@ func hasTwoStorageDomains(current *clustermap.Map) bool {
 			domains[node.Domain] = true
 		}
 	}
-	return len(domains) >= clustermap.MinDomainCount
+	return body.Replication.IsDurable(len(domains))
 }
 
 func (r *Reconciler) fillHistory(request *wire.HeartbeatRequest) {

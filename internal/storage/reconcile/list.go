@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	encodedReferenceSize = body.HashSize + 4
+	encodedReferenceSize = body.StorageIDSize + 4
 	maxConcurrentLists   = 16
 	// The timeout doubles with each failed pass of an order, in case a group is slow and not unreachable.
 	// A new order starts with the shortest, so that a long outage does not delay its pulls.
@@ -128,15 +128,15 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 			selector.recordAnswer(groupIDs[groupIndex], answer.snapshot.NodeID)
 			list.references = slices.Grow(list.references, len(answer.encodedReferences)/encodedReferenceSize)
 			for encoded := range slices.Chunk(answer.encodedReferences, encodedReferenceSize) {
-				list.references = append(list.references, reference{body.Hash(encoded), binary.BigEndian.Uint32(encoded[body.HashSize:])})
+				list.references = append(list.references, reference{body.StorageID(encoded), binary.BigEndian.Uint32(encoded[body.StorageIDSize:])})
 			}
 			list.pass.recordAnswer(answer.snapshot.ListReferencesResponse, query)
 			if answer.snapshot.EpochFloor >= query.epochFloor {
 				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot)
 			}
 		}
-		list.references = body.SortByHash(list.references, prefixes[index].Length, func(item *reference) *body.Hash { return &item.hash }, work.CountStep)
-		list.references = slices.CompactFunc(list.references, func(a, b reference) bool { return a.hash == b.hash })
+		list.references = body.SortByID(list.references, prefixes[index].Length, func(item *reference) *body.StorageID { return &item.id }, work.CountStep)
+		list.references = slices.CompactFunc(list.references, func(a, b reference) bool { return a.id == b.id })
 		r.Counters.ListedReferences.Add(int64(len(list.references)))
 	}
 	markCompleteLists(lists)
@@ -225,7 +225,7 @@ func validateReferences(response *wire.ListReferencesResponse, prefixes []body.P
 	}
 	for index, list := range response.References {
 		for encoded := range slices.Chunk(list, encodedReferenceSize) {
-			if len(encoded) != encodedReferenceSize || !prefixes[index].Contains(body.Hash(encoded)) {
+			if len(encoded) != encodedReferenceSize || !prefixes[index].Contains(body.StorageID(encoded)) {
 				return fmt.Errorf("reference %x is truncated or outside prefix %s", encoded, prefixes[index])
 			}
 		}

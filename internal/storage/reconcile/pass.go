@@ -9,8 +9,8 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// maxReportedHashes bounds the missing bodies that one report names. Its count includes them all.
-const maxReportedHashes = 8192
+// maxReportedIDs bounds the missing bodies that one report names. Its count includes them all.
+const maxReportedIDs = 8192
 
 var errCollectionPaused = errors.New("collection is paused")
 
@@ -35,7 +35,7 @@ type pass struct {
 func (p *pass) buildReport() *wire.ReconcileReport {
 	return &wire.ReconcileReport{
 		Prefix: p.order.prefix.Encode(), EpochFloor: p.epochFloor, IsComplete: p.isComplete,
-		MissingCount: uint32(len(p.missing)), MissingHashes: concatenateHashes(p.missing[:min(len(p.missing), maxReportedHashes)]),
+		MissingCount: uint32(len(p.missing)), MissingStorageIds: concatenateIDs(p.missing[:min(len(p.missing), maxReportedIDs)]),
 		AnsweredNodeIds: p.answeredSources,
 	}
 }
@@ -114,7 +114,7 @@ func (r *Reconciler) selectAbsent(references []reference) (absent []reference) {
 	defer work.Pause()
 	for _, candidate := range references {
 		work.CountStep()
-		if !r.config.Store.Has(candidate.hash) {
+		if !r.config.Store.Has(candidate.id) {
 			absent = append(absent, candidate)
 		}
 	}
@@ -139,7 +139,7 @@ func (r *Reconciler) pullFromAllSources(ctx context.Context, passes []*pass) err
 	before := r.config.GetMap() // A source of a later map may not be asked for every chunk.
 	failedSources, err := r.pullMissing(ctx, passes, allSources)
 	for _, current := range selectUnfinished(passes) {
-		current.answeredSources = r.listPeers(before, current.order.prefix.FirstHash(), failedSources)
+		current.answeredSources = r.listPeers(before, current.order.prefix.GetFirstID(), failedSources)
 	}
 	return err
 }
@@ -167,13 +167,13 @@ func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epo
 // deleteUnlisted deletes the copies that a complete list lacks. It reports false if the store failed, or the
 // history is in doubt.
 func (r *Reconciler) deleteUnlisted(prefix body.Prefix, references []reference, epochFloor uint64) bool {
-	var unlisted []body.Hash
-	for _, hash := range r.config.Store.List(prefix) {
-		for len(references) > 0 && compareHashes(&references[0].hash, &hash) < 0 {
+	var unlisted []body.StorageID
+	for _, id := range r.config.Store.List(prefix) {
+		for len(references) > 0 && compareIDs(&references[0].id, &id) < 0 {
 			references = references[1:]
 		}
-		if len(references) == 0 || references[0].hash != hash {
-			unlisted = append(unlisted, hash)
+		if len(references) == 0 || references[0].id != id {
+			unlisted = append(unlisted, id)
 		}
 	}
 	err := r.deleteUnpinned(unlisted, epochFloor)
@@ -181,11 +181,11 @@ func (r *Reconciler) deleteUnlisted(prefix body.Prefix, references []reference, 
 }
 
 // deleteUnpinned is the only path on which the node deletes an intact copy.
-func (r *Reconciler) deleteUnpinned(hashes []body.Hash, minEpoch uint64) error {
+func (r *Reconciler) deleteUnpinned(ids []body.StorageID, minEpoch uint64) error {
 	if err := r.RecordHistory(); err != nil {
 		return err
 	}
-	return r.config.Pins.DeleteUnpinned(hashes, minEpoch, func(unpinned []body.Hash) error {
+	return r.config.Pins.DeleteUnpinned(ids, minEpoch, func(unpinned []body.StorageID) error {
 		if r.config.GetMap().Settings.GetIsCollectionPaused() {
 			return errCollectionPaused
 		}

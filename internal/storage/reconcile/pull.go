@@ -29,8 +29,8 @@ func computeCost(references []reference) int {
 // splitIntoChunks groups sorted references by placement group and size.
 func splitIntoChunks(references []reference, prefixLength uint8) (chunks [][]reference) {
 	for len(references) > 0 {
-		prefix, count, cost := references[0].hash.Prefix(prefixLength), 1, computeCost(references[:1])
-		for ; count < len(references) && prefix.Contains(references[count].hash); count++ {
+		prefix, count, cost := references[0].id.Prefix(prefixLength), 1, computeCost(references[:1])
+		for ; count < len(references) && prefix.Contains(references[count].id); count++ {
 			cost += computeCost(references[count : count+1])
 			if cost > maxChunkBytes {
 				break
@@ -84,7 +84,7 @@ func (r *Reconciler) pullChunk(ctx context.Context, shared *pull, pending []refe
 		if err != nil {
 			return err
 		}
-		candidates := r.listSources(pending[0].hash, shared.policy, append(failedSources, exhaustedSources...))
+		candidates := r.listSources(pending[0].id, shared.policy, append(failedSources, exhaustedSources...))
 		if len(candidates) == 0 {
 			return ctx.Err()
 		}
@@ -129,7 +129,7 @@ func (r *Reconciler) fetchBodies(ctx context.Context, shared *pull, candidates [
 	call := r.sources.StartPull(candidates, cost, r.config.GetMap().IsUp)
 	sourceID, timeout := call.SourceID, call.Timeout
 	startedAt := r.config.Runtime.Now()
-	request := &wire.FetchBodiesRequest{Hashes: concatenateHashes(pending), IsRepair: true}
+	request := &wire.FetchBodiesRequest{StorageIds: concatenateIDs(pending), IsRepair: true}
 	response, attachment, err := r.config.Source.FetchBodies(ctx, sourceID, request, timeout)
 	var result fetchResult
 	if err == nil {
@@ -162,8 +162,8 @@ func (r *Reconciler) verifyBodies(pending []reference, sizes []int32, attachment
 		if size >= 0 {
 			data := attachment[:size]
 			attachment = attachment[size:]
-			if body.Verify(data, pending[index].hash) == nil {
-				result.bodies = append(result.bodies, segment.Body{Hash: pending[index].hash, Data: data})
+			if body.Verify(data, pending[index].id.GetExpectedHash()) == nil {
+				result.bodies = append(result.bodies, segment.Body{StorageID: pending[index].id, Data: data})
 				result.byteCount += len(data)
 				continue
 			}

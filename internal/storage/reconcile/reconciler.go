@@ -122,7 +122,7 @@ func (r *Reconciler) HasOrders() bool {
 
 // getFenceWait is 0 for the repair of a placement group that may have only one copy left.
 func (o *order) getFenceWait(current *clustermap.Map) time.Duration {
-	group := current.FindPlacementGroup(o.prefix.FirstHash())
+	group := current.FindPlacementGroup(o.prefix.GetFirstID())
 	switch {
 	case !o.isRepair:
 		return auditFenceWait
@@ -206,20 +206,20 @@ func (r *Reconciler) adaptBatchLength(passes []*pass, weight int64) {
 	r.batchLength = int(max(1, min(targetBatchWeight*int64(len(passes))/max(weight, 1), int64(limit))))
 }
 
-func (r *Reconciler) isMember(current *clustermap.Map, hash body.Hash) bool {
-	return slices.Contains(current.FindPlacementGroup(hash).GetMembers(), r.config.NodeID)
+func (r *Reconciler) isMember(current *clustermap.Map, id body.StorageID) bool {
+	return slices.Contains(current.FindPlacementGroup(id).GetMembers(), r.config.NodeID)
 }
 
 func (r *Reconciler) hasOrderedRole(current *clustermap.Map, candidate *order) bool {
 	if candidate.isCollection {
-		return slices.Contains(current.FindPlacementGroup(candidate.prefix.FirstHash()).GetPreviousMembers(), r.config.NodeID)
+		return slices.Contains(current.FindPlacementGroup(candidate.prefix.GetFirstID()).GetPreviousMembers(), r.config.NodeID)
 	}
-	return r.isMember(current, candidate.prefix.FirstHash())
+	return r.isMember(current, candidate.prefix.GetFirstID())
 }
 
 func overlapsAny(prefixes []body.Prefix, prefix body.Prefix) bool {
 	return slices.ContainsFunc(prefixes, func(other body.Prefix) bool {
-		return other.Contains(prefix.FirstHash()) || prefix.Contains(other.FirstHash())
+		return other.Contains(prefix.GetFirstID()) || prefix.Contains(other.GetFirstID())
 	})
 }
 

@@ -8,13 +8,13 @@ import (
 
 // reference names a body that a head needs.
 type reference struct {
-	hash body.Hash
+	id   body.StorageID
 	size uint32
 }
 
-func compareHashes(a, b *body.Hash) int { return bytes.Compare(a[:], b[:]) }
+func compareIDs(a, b *body.StorageID) int { return bytes.Compare(a[:], b[:]) }
 
-func compareReferences(a, b reference) int { return compareHashes(&a.hash, &b.hash) }
+func compareReferences(a, b reference) int { return compareIDs(&a.id, &b.id) }
 
 // mergeReferences returns the union of two sorted lists, and the references that only second has.
 func mergeReferences(first, second []reference) (union, gained []reference) {
@@ -23,7 +23,7 @@ func mergeReferences(first, second []reference) (union, gained []reference) {
 		for len(first) > 0 && compareReferences(first[0], candidate) < 0 {
 			union, first = append(union, first[0]), first[1:]
 		}
-		if len(first) == 0 || first[0].hash != candidate.hash {
+		if len(first) == 0 || first[0].id != candidate.id {
 			union, gained = append(union, candidate), append(gained, candidate)
 		}
 	}
@@ -37,10 +37,10 @@ func sumSizes(references []reference) (byteCount int64) {
 	return byteCount
 }
 
-func concatenateHashes(references []reference) []byte {
-	hashes := make([]byte, 0, len(references)*body.HashSize)
+func concatenateIDs(references []reference) []byte {
+	ids := make([]byte, 0, len(references)*body.StorageIDSize)
 	for index := range references {
-		hashes = append(hashes, references[index].hash[:]...)
+		ids = append(ids, references[index].id[:]...)
 	}
-	return hashes
+	return ids
 }

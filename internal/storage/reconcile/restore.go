@@ -15,16 +15,16 @@ type restoreQueue []reference
 
 // QueueRestore requests a pull of one body without a reference list. size serves only for limits and
 // timeouts. It does not block and does not call the store.
-func (r *Reconciler) QueueRestore(hash body.Hash, size uint32) {
+func (r *Reconciler) QueueRestore(id body.StorageID, size uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
-	case !r.isMember(r.config.GetMap(), hash):
+	case !r.isMember(r.config.GetMap(), id):
 	case len(r.restores) == maxQueuedRestores:
-		r.markDamaged(hash)
+		r.markDamaged(id)
 	default:
-		r.restores = append(r.restores, reference{hash, size})
-		r.outbox.restoring = append(r.outbox.restoring, hash)
+		r.restores = append(r.restores, reference{id, size})
+		r.outbox.restoring = append(r.outbox.restoring, id)
 	}
 }
 
@@ -47,7 +47,7 @@ func (r *Reconciler) RunRestores(ctx context.Context) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, lacking := range absent {
-		r.markDamaged(lacking.hash)
+		r.markDamaged(lacking.id)
 	}
 	if len(r.restores) == 0 {
 		r.outbox.restoring = nil

@@ -18,19 +18,19 @@ const (
 	allSources
 )
 
-// listPeers returns the other members and previous members for hash, without the removed and the excluded ones.
-func (r *Reconciler) listPeers(current *clustermap.Map, hash body.Hash, excluded []uint32) []uint32 {
-	group := current.FindPlacementGroup(hash)
+// listPeers returns the other members and previous members for id, without the removed and the excluded ones.
+func (r *Reconciler) listPeers(current *clustermap.Map, id body.StorageID, excluded []uint32) []uint32 {
+	group := current.FindPlacementGroup(id)
 	return slices.DeleteFunc(slices.Concat(group.GetMembers(), group.GetPreviousMembers()), func(nodeID uint32) bool {
 		return nodeID == r.config.NodeID || slices.Contains(excluded, nodeID) || current.Nodes[nodeID].GetState() == wire.NodeState_NODE_STATE_REMOVED
 	})
 }
 
 // listSources returns the peers to choose from: the healthy ones if any is left.
-func (r *Reconciler) listSources(hash body.Hash, policy sourcePolicy, excluded []uint32) []uint32 {
+func (r *Reconciler) listSources(id body.StorageID, policy sourcePolicy, excluded []uint32) []uint32 {
 	current, now := r.config.GetMap(), r.config.Runtime.Now()
 	var healthy, unhealthy []uint32
-	for _, nodeID := range r.listPeers(current, hash, excluded) {
+	for _, nodeID := range r.listPeers(current, id, excluded) {
 		if current.IsUp(nodeID) && !r.sources.HasFailedPull(nodeID, now) {
 			healthy = append(healthy, nodeID)
 		} else {

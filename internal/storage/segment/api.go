@@ -1,4 +1,4 @@
-// Package segment stores immutable bodies, named by their hashes, in one directory.
+// Package segment stores immutable bodies, named by their storage ids, in one directory.
 //
 // Small bodies are appended to segment files in group commits, and each large body has a file of
 // its own. An in-memory index holds only durable copies. The package starts no goroutine and no
@@ -49,7 +49,7 @@ type Options struct {
 	LargeBodyBytes int
 	// OnCorrupt, if set, is called after any method has dropped a corrupt copy, or found one unreadable.
 	// It runs on that method's goroutine, and must not block or call the Store.
-	OnCorrupt func(body.Hash)
+	OnCorrupt func(body.StorageID)
 	Logger    *slog.Logger // default: discard
 	// AsyncReader, if set, lets StartRead read from the disk.
 	AsyncReader AsyncReader
@@ -75,8 +75,8 @@ type Stats struct {
 
 // ScrubResult is the outcome of verifying one copy.
 type ScrubResult struct {
-	Hash    body.Hash
-	Size    int
-	Corrupt bool   // the copy was dropped, or is unreadable
-	Cursor  uint32 // passing it to Scrub resumes at the start of this copy's file
+	StorageID body.StorageID
+	Size      int
+	Corrupt   bool   // the copy was dropped, or is unreadable
+	Cursor    uint32 // passing it to Scrub resumes at the start of this copy's file
 }

@@ -15,8 +15,8 @@ type AsyncReader interface {
 // StartRead is Read without blocking. It calls done once, possibly before it returns, with a body whose checksum matched
 // and the slice from buffer.Get that contains it. Both are nil if the caller must use Read: for a copy that is large,
 // absent, damaged, or in a closed file.
-func (s *Store) StartRead(hash body.Hash, done func(data, pooled []byte)) {
-	stored, err := s.findCopy(hash)
+func (s *Store) StartRead(id body.StorageID, done func(data, pooled []byte)) {
+	stored, err := s.findCopy(id)
 	finish := func(extent, pooled []byte) {
 		if extent != nil {
 			if data, isValid := s.identity.decodeCopy(stored, extent); isValid {
@@ -39,8 +39,8 @@ func (s *Store) StartRead(hash body.Hash, done func(data, pooled []byte)) {
 
 // StartReadChunks is ReadChunks without the tree. It never blocks. If it
 // reports true, it calls done once, with nil Data if the caller must use ReadChunks.
-func (s *Store) StartReadChunks(hash body.Hash, selected body.Range, done func(Chunks)) bool {
-	stored, err := s.findCopy(hash)
+func (s *Store) StartReadChunks(id body.StorageID, selected body.Range, done func(Chunks)) bool {
+	stored, err := s.findCopy(id)
 	start := stored.getDataOffset() + int64(selected.Start)
 	return err == nil && selected.End <= int(stored.size) && s.startDirectRead(stored, start, start+int64(selected.Len()), func(extent, pooled []byte) {
 		done(Chunks{Data: extent, Pooled: pooled})

@@ -26,10 +26,10 @@ func TestPutWaitsForAsyncSyncResult(t *testing.T) {
 		go func() { putResult <- store.Put([]Body{value}) }()
 		done := <-callbacks
 		require.Empty(t, putResult)
-		require.False(t, store.Has(value.Hash), "indexed before the fsync finished")
+		require.False(t, store.Has(value.StorageID), "indexed before the fsync finished")
 		done(syncErr)
 		require.ErrorIs(t, <-putResult, syncErr)
-		require.Equal(t, syncErr == nil, store.Has(value.Hash))
+		require.Equal(t, syncErr == nil, store.Has(value.StorageID))
 		require.ErrorIs(t, store.checkWritable(), syncErr)
 		_ = store.Close() // It may repeat syncErr.
 	}

@@ -40,7 +40,7 @@ func getResidentBytes(b *testing.B) int {
 
 // makeNumberedHash stands in for body.Sum, so that the benchmarks measure the store alone. Only a
 // scan would notice the difference.
-func makeNumberedHash(number int) body.Hash {
+func makeNumberedHash(number int) body.StorageID {
 	return makeNodeHash(rand.New(rand.NewPCG(uint64(number), 1)), 100)
 }
 
@@ -54,7 +54,7 @@ func BenchmarkPutAndRead(b *testing.B) {
 			bodies, bodyCount, start := makeBodies(0, shape[0], shape[1]), 0, getCPUTime(b)
 			for b.Loop() {
 				for index := range bodies {
-					bodies[index].Hash = makeNumberedHash(bodyCount)
+					bodies[index].StorageID = makeNumberedHash(bodyCount)
 					bodyCount++
 				}
 				requireNoError(b, store.Put(bodies))
@@ -82,7 +82,7 @@ func BenchmarkConcurrentPuts(b *testing.B) {
 	data, bodyCount, start := make([]byte, 1<<10), 0, getCPUTime(b)
 	for b.Loop() {
 		for range 4 {
-			value := Body{Hash: makeNumberedHash(bodyCount), Data: data}
+			value := Body{StorageID: makeNumberedHash(bodyCount), Data: data}
 			bodyCount++
 			calls.Go(func() {
 				if err := store.Put([]Body{value}); err != nil {
@@ -105,7 +105,7 @@ func BenchmarkRestart(b *testing.B) {
 	store := openStore(b, options)
 	batch := makeBodies(0, 10_000, 200)
 	for number := range bodyCount {
-		batch[number%len(batch)].Hash = makeNumberedHash(number)
+		batch[number%len(batch)].StorageID = makeNumberedHash(number)
 		if (number+1)%len(batch) == 0 {
 			requireNoError(b, store.Put(batch))
 		}

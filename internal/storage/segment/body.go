@@ -16,9 +16,9 @@ import (
 // thread wakeups, so a slice is as large as the disk scheduler allows, up to maxReceiveSliceBytes.
 const maxReceiveSliceBytes = 4 << 20
 
-// Body is one value to store. Hash must equal body.Sum(Data): recovery recomputes it.
+// Body is one value to store. StorageID must equal body.ComputeStorageID(Data): recovery recomputes it.
 type Body struct {
-	Hash body.Hash
+	StorageID body.StorageID
 	// Data lacks the bytes that ReceiveBody has written to file.
 	Data []byte
 
@@ -31,8 +31,8 @@ type Body struct {
 // ReceiveBody reads size bytes from source, and computes their hash, tree and checksum in the same pass. The caller
 // may pass the result to Put once, which also reports the disk's errors, and must then call Release.
 // The error wraps body.ErrCorrupt if all bytes were read, but they do not have the expected hash.
-func (s *Store) ReceiveBody(source io.Reader, size int, expected body.Hash) (value Body, err error) {
-	value = Body{Hash: expected, checksum: checksumBody(expected, nil), hasChecksum: true}
+func (s *Store) ReceiveBody(source io.Reader, size int, expected body.StorageID) (value Body, err error) {
+	value = Body{StorageID: expected, checksum: checksumBody(expected, nil), hasChecksum: true}
 	var hasher body.Hasher
 	receive := func(destination []byte) error {
 		return body.ReadChunks(source, destination, func(chunk []byte, _ int) error {
@@ -53,7 +53,7 @@ func (s *Store) ReceiveBody(source io.Reader, size int, expected body.Hash) (val
 		err = receive(value.Data)
 	}
 	if err == nil {
-		value.tree, err = hasher.Verify(expected)
+		value.tree, err = hasher.Verify(expected.GetExpectedHash())
 	}
 	if err != nil {
 		value.Release()
@@ -101,7 +101,7 @@ func (b Body) getChecksum() uint32 {
 	if b.hasChecksum {
 		return b.checksum
 	}
-	return checksumBody(b.Hash, b.Data)
+	return checksumBody(b.StorageID, b.Data)
 }
 
 func (b Body) getTree() body.Tree {
@@ -111,7 +111,7 @@ func (b Body) getTree() body.Tree {
 	return b.tree
 }
 
-// checksumBody is seeded from the hash, so the intact bytes of another body do not match.
-func checksumBody(hash body.Hash, data []byte) uint32 {
-	return crc32.Update(binary.LittleEndian.Uint32(hash[body.HashSize-4:]), castagnoli, data)
+// checksumBody is seeded from the id, so the intact bytes of another body do not match.
+func checksumBody(id body.StorageID, data []byte) uint32 {
+	return crc32.Update(binary.LittleEndian.Uint32(id[body.StorageIDSize-4:]), castagnoli, data)
 }

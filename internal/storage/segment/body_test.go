@@ -16,7 +16,7 @@ var receivedSizes = []int{0, 100, testLargeBodyBytes, 300 << 10, maxReceiveSlice
 
 func receiveBody(t *testing.T, store *Store, value Body) Body {
 	t.Helper()
-	received, err := store.ReceiveBody(bytes.NewReader(value.Data), len(value.Data), value.Hash)
+	received, err := store.ReceiveBody(bytes.NewReader(value.Data), len(value.Data), value.StorageID)
 	require.NoError(t, err)
 	return received
 }
@@ -37,7 +37,7 @@ func TestReceivedBodyIsStoredWithItsChecksumAndTree(t *testing.T) {
 		for seed, size := range receivedSizes {
 			bodies = append(bodies, makeBody(seed, size))
 			received := receiveBody(t, store, bodies[seed])
-			require.False(t, store.Has(received.Hash))
+			require.False(t, store.Has(received.StorageID))
 			require.NoError(t, store.Put([]Body{received}))
 			received.Release()
 		}
@@ -46,7 +46,7 @@ func TestReceivedBodyIsStoredWithItsChecksumAndTree(t *testing.T) {
 		store = openStore(t, options)
 		defer closeStore(t, store)
 		requireBodies(t, store, bodies)
-		stored, err := store.findCopy(bodies[len(bodies)-1].Hash)
+		stored, err := store.findCopy(bodies[len(bodies)-1].StorageID)
 		require.NoError(t, err)
 		require.NotNil(t, store.readTree(stored, forVerification))
 	})
@@ -60,9 +60,9 @@ func TestBodyThatIsNotPutLeavesNothing(t *testing.T) {
 		for _, size := range receivedSizes[1:] {
 			value := makeBody(1, size)
 			receiveBody(t, store, value).Release()
-			_, err := store.ReceiveBody(bytes.NewReader(value.Data), size, body.Hash{})
+			_, err := store.ReceiveBody(bytes.NewReader(value.Data), size, body.StorageID{})
 			require.ErrorIs(t, err, body.ErrCorrupt)
-			_, err = store.ReceiveBody(bytes.NewReader(value.Data[:size/2]), size, value.Hash)
+			_, err = store.ReceiveBody(bytes.NewReader(value.Data[:size/2]), size, value.StorageID)
 			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 			requireNoTemporaryFile(t, store)
 		}

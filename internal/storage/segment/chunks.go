@@ -26,8 +26,8 @@ type Chunks struct {
 }
 
 // ReadChunks returns a non-empty range of a body, with the body's verified tree if needsTree. Its errors are those of Read.
-func (s *Store) ReadChunks(hash body.Hash, selected body.Range, needsTree bool) (chunks Chunks, err error) {
-	stored, err := s.findCopy(hash)
+func (s *Store) ReadChunks(id body.StorageID, selected body.Range, needsTree bool) (chunks Chunks, err error) {
+	stored, err := s.findCopy(id)
 	if err != nil {
 		return Chunks{}, err
 	} else if selected.End > int(stored.size) {
@@ -43,7 +43,7 @@ func (s *Store) ReadChunks(hash body.Hash, selected body.Range, needsTree bool) 
 	chunks.Data, chunks.Pooled, err = s.readFileExtent(stored, start, end, forGet, diskqueue.Bulk)
 	if err != nil {
 		// The copy was moved, or a read of all of it decides whether it is damaged.
-		if _, chunks.Data, chunks.Pooled, err = s.readBody(hash, forVerification, diskqueue.Bulk); err != nil {
+		if _, chunks.Data, chunks.Pooled, err = s.readBody(id, forVerification, diskqueue.Bulk); err != nil {
 			return Chunks{}, err
 		}
 		chunks.Data = chunks.Data[selected.Start:selected.End]
@@ -56,10 +56,10 @@ func (s *Store) loadTree(stored entry) (body.Tree, error) {
 	if tree := s.readTree(stored, forGet); tree != nil {
 		return tree, nil
 	}
-	computed, err, _ := s.treeBuilds.Do(string(stored.hash[:]), func() (any, error) {
+	computed, err, _ := s.treeBuilds.Do(string(stored.id[:]), func() (any, error) {
 		s.treeBuilds.slots <- struct{}{}
 		defer func() { <-s.treeBuilds.slots }()
-		_, tree, err := s.verifyBody(stored.hash)
+		_, tree, err := s.verifyBody(stored.id)
 		return tree, err
 	})
 	return computed.(body.Tree), err
@@ -73,7 +73,7 @@ func (s *Store) readTree(stored entry, purpose readPurpose) body.Tree {
 	}
 	extent, pooled, err := s.readFileExtent(stored, start, end, purpose, diskqueue.Bulk)
 	defer buffer.Put(pooled)
-	if err != nil || body.Tree(extent).Verify(stored.hash, int(stored.size)) != nil {
+	if err != nil || body.Tree(extent).Verify(stored.id.GetExpectedHash(), int(stored.size)) != nil {
 		return nil
 	}
 	return append(body.Tree(nil), extent...)
@@ -105,6 +105,6 @@ func (s *Store) repairTree(stored entry, tree body.Tree) {
 		return errors.Join(err, file.SyncData())
 	})
 	if err != nil {
-		s.options.Logger.Warn("cannot write subtree hashes", "hash", stored.hash.String(), "error", err)
+		s.options.Logger.Warn("cannot write subtree hashes", "hash", stored.id.String(), "error", err)
 	}
 }

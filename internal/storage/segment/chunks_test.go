@@ -16,7 +16,7 @@ func putLargeFile(t *testing.T) (store *Store, value Body, stored entry, path st
 	store, value = openStore(t, Options{Directory: t.TempDir(), LargeBodyBytes: body.ChunkSize}), makeBody(1, 5*body.ChunkSize+1)
 	t.Cleanup(func() { closeStore(t, store) })
 	require.NoError(t, store.Put([]Body{value}))
-	stored, err := store.findCopy(value.Hash)
+	stored, err := store.findCopy(value.StorageID)
 	require.NoError(t, err)
 	path = store.getPath(formatLargeName(stored))
 	content, err = os.ReadFile(path)
@@ -28,16 +28,16 @@ func putLargeFile(t *testing.T) (store *Store, value Body, stored entry, path st
 func TestMissingOrDamagedTreeIsRecomputedAndCostsNoCopy(t *testing.T) {
 	store, value, stored, path, intact := putLargeFile(t)
 	start, end := stored.getTreeExtent()
-	require.NoError(t, body.Tree(intact[start:end]).Verify(value.Hash, len(value.Data)))
+	require.NoError(t, body.Tree(intact[start:end]).Verify(value.StorageID.GetExpectedHash(), len(value.Data)))
 	variants := [][]byte{intact[:start], intact[:end-1]} // The first is the layout of format 1.
-	for offset := start; offset < end; offset += body.HashSize {
+	for offset := start; offset < end; offset += body.StorageIDSize {
 		damaged := bytes.Clone(intact)
 		damaged[offset] ^= 1
 		variants = append(variants, damaged)
 	}
 	for name, repair := range map[string]func(){
 		"read": func() {
-			chunks, err := store.ReadChunks(value.Hash, body.Range{Start: 5 * body.ChunkSize, End: len(value.Data)}, true)
+			chunks, err := store.ReadChunks(value.StorageID, body.Range{Start: 5 * body.ChunkSize, End: len(value.Data)}, true)
 			require.NoError(t, err)
 			require.Equal(t, value.Data[5*body.ChunkSize:], chunks.Data)
 			require.Equal(t, body.Tree(intact[start:end]), chunks.Tree)
@@ -64,10 +64,10 @@ func TestRepairOfATreeDoesNotRecreateADeletedFile(t *testing.T) {
 
 func TestRangeBeyondATruncatedFileDropsTheCopy(t *testing.T) {
 	store, value, _, path, _ := putLargeFile(t)
-	_, err := store.ReadChunks(value.Hash, body.Range{End: len(value.Data) + 1}, false)
+	_, err := store.ReadChunks(value.StorageID, body.Range{End: len(value.Data) + 1}, false)
 	require.ErrorIs(t, err, ErrNotFound)
 	require.NoError(t, os.Truncate(path, body.ChunkSize))
-	_, err = store.ReadChunks(value.Hash, body.Range{End: 2 * body.ChunkSize}, false)
+	_, err = store.ReadChunks(value.StorageID, body.Range{End: 2 * body.ChunkSize}, false)
 	require.ErrorIs(t, err, body.ErrCorrupt)
-	require.False(t, store.Has(value.Hash))
+	require.False(t, store.Has(value.StorageID))
 }

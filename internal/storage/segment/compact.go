@@ -187,7 +187,7 @@ func (s *Store) relocateCopies(copies []loadedCopy) error {
 	records := make([]record, 0, len(copies))
 	for _, loaded := range copies {
 		if !loaded.corrupt {
-			records = append(records, record{Body: Body{Hash: loaded.hash, Data: loaded.data}, relocated: true})
+			records = append(records, record{Body: Body{StorageID: loaded.id, Data: loaded.data}, relocated: true})
 		}
 	}
 	if len(records) == 0 {

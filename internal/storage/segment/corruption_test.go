@@ -20,7 +20,7 @@ func makeNestedBody(options Options, offset uint32) Body {
 	offset += recordHeaderSize
 	data := file.appendRecord(nil, offset, makeBody(77, 20))
 	data = file.appendRecord(data, offset+uint32(len(data)), makeBody(78, 60))[:len(data)+recordHeaderSize]
-	return Body{Hash: body.Sum(data), Data: data}
+	return Body{StorageID: body.ComputeStorageID(data), Data: data}
 }
 
 func TestFlippedByteLosesOnlyItsBody(t *testing.T) {
@@ -56,7 +56,7 @@ func TestFlippedByteLosesOnlyItsBody(t *testing.T) {
 				flipBit(t, damagedOptions.FS, path, offset)
 				store := openStore(t, damagedOptions)
 				lost := findLostBodies(t, store, bodies)
-				if owner, found := owners[path][offset]; found != (len(lost) == 1) || len(lost) > 1 || (found && lost[0].Hash != owner.Hash) {
+				if owner, found := owners[path][offset]; found != (len(lost) == 1) || len(lost) > 1 || (found && lost[0].StorageID != owner.StorageID) {
 					t.Fatalf("a flip at %s:%d (in a record: %t) lost %v", path, offset, found, getHashes(lost))
 				}
 				requireConsistent(t, store)
@@ -86,17 +86,17 @@ func TestTruncationKeepsEarlierBodies(t *testing.T) {
 func TestCorruptCopyIsDroppedAndReplaced(t *testing.T) {
 	t.Parallel()
 	runOnFilesystems(t, func(t *testing.T, options Options) {
-		var reported []body.Hash
-		options.OnCorrupt = func(hash body.Hash) { reported = append(reported, hash) }
+		var reported []body.StorageID
+		options.OnCorrupt = func(id body.StorageID) { reported = append(reported, id) }
 		store := openStore(t, options)
 		detectors := []func(Body){
 			func(value Body) {
-				_, err := store.Read(value.Hash)
+				_, err := store.Read(value.StorageID)
 				requireErrorIs(t, err, body.ErrCorrupt)
 			},
 			func(value Body) {
 				requireNoError(t, store.Scrub(0, func(result ScrubResult) error {
-					if result.Corrupt != (result.Hash == value.Hash) {
+					if result.Corrupt != (result.StorageID == value.StorageID) {
 						t.Errorf("unexpected result %+v", result)
 					}
 					return nil
@@ -111,7 +111,7 @@ func TestCorruptCopyIsDroppedAndReplaced(t *testing.T) {
 		for index, value := range bodies {
 			corruptBody(t, store, value)
 			detectors[index%3](value)
-			if isIndexed := store.Has(value.Hash); isIndexed != (index%3 == 2) {
+			if isIndexed := store.Has(value.StorageID); isIndexed != (index%3 == 2) {
 				t.Fatalf("body %d: isIndexed=%t", index, isIndexed)
 			}
 			requireNoError(t, store.Put([]Body{value}))
@@ -135,13 +135,13 @@ func TestCompactionErasesCorruptCopies(t *testing.T) {
 	requireNoError(t, store.Put(bodies))
 	corruptBody(t, store, bodies[0])
 	corruptBody(t, store, bodies[1])
-	_, err := store.Read(bodies[0].Hash)
+	_, err := store.Read(bodies[0].StorageID)
 	requireErrorIs(t, err, body.ErrCorrupt)
 	requireNoError(t, store.Compact(nil))
 	closeStore(t, store)
 	store = openStore(t, options)
 	defer closeStore(t, store)
-	if store.Has(bodies[0].Hash) || store.Has(bodies[1].Hash) {
+	if store.Has(bodies[0].StorageID) || store.Has(bodies[1].StorageID) {
 		t.Fatal("a corrupt copy is indexed after compaction and restart")
 	}
 	requireBodies(t, store, bodies[2:])
@@ -152,10 +152,10 @@ func TestWrongBytesWithValidChecksumAreDetected(t *testing.T) {
 	store := openStore(t, makeOptions(vfs.NewMem()))
 	defer closeStore(t, store)
 	bodies := makeBodies(0, 3, 100)
-	requireNoError(t, store.Put([]Body{{Hash: bodies[0].Hash, Data: bodies[2].Data}, {Hash: bodies[1].Hash, Data: bodies[2].Data}}))
+	requireNoError(t, store.Put([]Body{{StorageID: bodies[0].StorageID, Data: bodies[2].Data}, {StorageID: bodies[1].StorageID, Data: bodies[2].Data}}))
 	requireNoError(t, store.Put(bodies[:1]))
 	requireNoError(t, store.Scrub(0, func(ScrubResult) error { return nil }))
-	if store.Has(bodies[1].Hash) {
+	if store.Has(bodies[1].StorageID) {
 		t.Fatal("Scrub kept a copy that does not match its hash")
 	}
 	requireBodies(t, store, bodies[:1])
@@ -188,7 +188,7 @@ func TestMissingFileCountsAsCorrupt(t *testing.T) {
 		requireNoError(t, store.Put([]Body{value}))
 		path, _, _ := locateBody(t, store, value)
 		requireNoError(t, store.options.FS.Remove(path))
-		_, err := store.Read(value.Hash)
+		_, err := store.Read(value.StorageID)
 		requireErrorIs(t, err, body.ErrCorrupt)
 	}
 }
@@ -211,7 +211,7 @@ func FuzzDecoders(f *testing.F) {
 		expected := file.scanRecords(input)
 		for _, stored := range expected {
 			start, end := stored.getExtent()
-			if data, valid := file.decodeCopy(stored, input[start:end]); !valid || body.Sum(data) != stored.hash {
+			if data, valid := file.decodeCopy(stored, input[start:end]); !valid || body.ComputeStorageID(data) != stored.id {
 				t.Fatalf("scanned record %+v does not match its hash", stored)
 			}
 			scanned.addEntry(stored)
@@ -245,7 +245,7 @@ func TestRecoveryAcceptsAValueThatEndsLikeAForeignSegment(t *testing.T) {
 	footer := new(footerBuilder).encodeFooter(identity{nodeID: 3, fileID: 1})
 	data := makeBody(0, 2*zeroFillWriteBytes-identitySize-recordHeaderSize).Data
 	copy(data[len(data)-len(footer):], footer)
-	bodies := []Body{{Hash: body.Sum(data), Data: data}}
+	bodies := []Body{{StorageID: body.ComputeStorageID(data), Data: data}}
 	requireNoError(t, store.Put(bodies))
 
 	options.FS = memory.CrashClone(vfs.CrashCloneCfg{})

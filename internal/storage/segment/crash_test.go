@@ -14,26 +14,26 @@ import (
 
 // workload uses every kind of write, and tracks the bodies that must be durable at each moment.
 type workload struct {
-	acknowledged map[body.Hash]Body
+	acknowledged map[body.StorageID]Body
 }
 
 func (w *workload) listAcknowledged() []Body { return slices.Collect(maps.Values(w.acknowledged)) }
 
 // runSteps passes the result of each step to handleError, and continues.
 func (w *workload) runSteps(store *Store, handleError func(error)) {
-	w.acknowledged = make(map[body.Hash]Body)
+	w.acknowledged = make(map[body.StorageID]Body)
 	putBodies := func(bodies []Body) {
 		err := store.Put(bodies)
 		if err == nil {
 			for _, value := range bodies {
-				w.acknowledged[value.Hash] = value
+				w.acknowledged[value.StorageID] = value
 			}
 		}
 		handleError(err)
 	}
 	deleteAndCompact := func(bodies []Body) {
 		for _, value := range bodies {
-			delete(w.acknowledged, value.Hash)
+			delete(w.acknowledged, value.StorageID)
 		}
 		_, err := store.Delete(getHashes(bodies))
 		handleError(err)

@@ -51,22 +51,22 @@ func TestEveryReadReachesTheDisk(t *testing.T) {
 		}
 		reads := map[string]func(){
 			"Read": func() {
-				data, err := store.Read(value.Hash)
+				data, err := store.Read(value.StorageID)
 				require.NoError(t, err)
 				require.Equal(t, value.Data, data)
 			},
 			"ReadChunks": func() {
-				chunks, err := store.ReadChunks(value.Hash, selected, false)
+				chunks, err := store.ReadChunks(value.StorageID, selected, false)
 				require.NoError(t, err)
 				require.Equal(t, value.Data[:selected.End], chunks.Data)
 			},
 		}
-		stored, err := store.findCopy(value.Hash)
+		stored, err := store.findCopy(value.StorageID)
 		require.NoError(t, err)
 		if stored.isLarge() {
 			reads["readTree"] = func() { require.NotNil(t, store.readTree(stored, forGet)) }
 		} else {
-			reads["StartRead"] = func() { require.Equal(t, value.Data, readWithoutBlocking(store, value.Hash)) }
+			reads["StartRead"] = func() { require.Equal(t, value.Data, readWithoutBlocking(store, value.StorageID)) }
 		}
 		for round := range 4 {
 			for name, read := range reads {
@@ -90,11 +90,11 @@ func TestFileWithAnUnknownExtentMapIsNotReadFromTheLoop(t *testing.T) {
 func TestReadsDoNotUpdateTheAccessTime(t *testing.T) {
 	store, value := openDirectStore(t, nil), makeBody(1, 100)
 	require.NoError(t, store.Put([]Body{value}))
-	stored, err := store.findCopy(value.Hash)
+	stored, err := store.findCopy(value.StorageID)
 	require.NoError(t, err)
 	path, accessTime := store.getPath(formatSegmentName(stored.fileID)), time.Unix(1e9, 0)
 	require.NoError(t, os.Chtimes(path, accessTime, time.Time{}))
-	data, err := store.Read(value.Hash)
+	data, err := store.Read(value.StorageID)
 	require.NoError(t, err)
 	require.Equal(t, value.Data, data)
 	var status unix.Stat_t
@@ -103,8 +103,8 @@ func TestReadsDoNotUpdateTheAccessTime(t *testing.T) {
 }
 
 // readWithoutBlocking requires an AsyncReader that finishes at once, or none.
-func readWithoutBlocking(store *Store, hash body.Hash) (result []byte) {
-	store.StartRead(hash, func(data, _ []byte) { result = data })
+func readWithoutBlocking(store *Store, id body.StorageID) (result []byte) {
+	store.StartRead(id, func(data, _ []byte) { result = data })
 	return result
 }
 
@@ -123,10 +123,10 @@ func TestStartReadLeavesFailuresToRead(t *testing.T) {
 	t.Parallel()
 	reader, value := &immediateReader{}, makeBody(1, 2*directRecordBytes)
 	store := openDirectStore(t, reader)
-	require.Nil(t, readWithoutBlocking(store, value.Hash), "absent body")
+	require.Nil(t, readWithoutBlocking(store, value.StorageID), "absent body")
 	require.NoError(t, store.Put([]Body{value}))
-	require.Nil(t, readWithoutBlocking(store, value.Hash), "closed file")
-	_, err := store.Verify(value.Hash) // opens the segment
+	require.Nil(t, readWithoutBlocking(store, value.StorageID), "closed file")
+	_, err := store.Verify(value.StorageID) // opens the segment
 	require.NoError(t, err)
 	for name, change := range map[string]func([]byte) int{
 		"error": func([]byte) int { return -int(unix.EIO) },
@@ -137,8 +137,8 @@ func TestStartReadLeavesFailuresToRead(t *testing.T) {
 		},
 	} {
 		reader.change = change
-		require.Nil(t, readWithoutBlocking(store, value.Hash), name)
+		require.Nil(t, readWithoutBlocking(store, value.StorageID), name)
 	}
 	reader.change = func(read []byte) int { return len(read) }
-	require.Equal(t, value.Data, readWithoutBlocking(store, value.Hash))
+	require.Equal(t, value.Data, readWithoutBlocking(store, value.StorageID))
 }

@@ -121,7 +121,7 @@ func (s *Store) getFileSize(name string) int64 {
 
 // checkExtent reads a copy that still counts, although it ends beyond fileBytes.
 func (s *Store) checkExtent(stored entry, fileBytes int64) {
-	if _, end := stored.getExtent(); fileBytes < end && s.Has(stored.hash) {
-		_, _ = s.Verify(stored.hash) // It reports a failure to OnCorrupt.
+	if _, end := stored.getExtent(); fileBytes < end && s.Has(stored.id) {
+		_, _ = s.Verify(stored.id) // It reports a failure to OnCorrupt.
 	}
 }

@@ -38,7 +38,7 @@ func makeBody(seed, size int) Body {
 	binary.LittleEndian.PutUint64(key[:], uint64(seed))
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8(key).Read(data)
-	return Body{Hash: body.Sum(data), Data: data}
+	return Body{StorageID: body.ComputeStorageID(data), Data: data}
 }
 
 func makeBodies(firstSeed, count, size int) (bodies []Body) {
@@ -48,11 +48,11 @@ func makeBodies(firstSeed, count, size int) (bodies []Body) {
 	return bodies
 }
 
-func getHashes(bodies []Body) (hashes []body.Hash) {
+func getHashes(bodies []Body) (ids []body.StorageID) {
 	for _, value := range bodies {
-		hashes = append(hashes, value.Hash)
+		ids = append(ids, value.StorageID)
 	}
-	return hashes
+	return ids
 }
 
 // splitBodies returns every period-th body, and the others.
@@ -102,7 +102,7 @@ func deleteBodies(t reporter, store *Store, bodies []Body) {
 func requireBodies(t reporter, store *Store, bodies []Body) {
 	t.Helper()
 	if lost := findLostBodies(t, store, bodies); len(lost) > 0 {
-		t.Fatalf("%d of %d bodies are lost, the first is %s", len(lost), len(bodies), lost[0].Hash)
+		t.Fatalf("%d of %d bodies are lost, the first is %s", len(lost), len(bodies), lost[0].StorageID)
 	}
 }
 
@@ -110,14 +110,14 @@ func requireBodies(t reporter, store *Store, bodies []Body) {
 func findLostBodies(t reporter, store *Store, bodies []Body) (lost []Body) {
 	t.Helper()
 	for _, value := range bodies {
-		data, err := store.Read(value.Hash)
-		if (errors.Is(err, ErrNotFound) || errors.Is(err, body.ErrCorrupt)) && !store.Has(value.Hash) {
+		data, err := store.Read(value.StorageID)
+		if (errors.Is(err, ErrNotFound) || errors.Is(err, body.ErrCorrupt)) && !store.Has(value.StorageID) {
 			lost = append(lost, value)
 			continue
 		}
 		requireNoError(t, err)
-		if size, _ := store.Size(value.Hash); !bytes.Equal(data, value.Data) || size != len(data) {
-			t.Fatalf("body %s has wrong bytes or size %d, expected %d", value.Hash, size, len(value.Data))
+		if size, _ := store.Size(value.StorageID); !bytes.Equal(data, value.Data) || size != len(data) {
+			t.Fatalf("body %s has wrong bytes or size %d, expected %d", value.StorageID, size, len(value.Data))
 		}
 		buffer.Put(data)
 	}
@@ -130,7 +130,7 @@ func requireConsistent(t reporter, store *Store) {
 	var expected Stats
 	requireNoError(t, store.Scrub(0, func(result ScrubResult) error {
 		if result.Corrupt {
-			t.Fatalf("indexed body %s is corrupt", result.Hash)
+			t.Fatalf("indexed body %s is corrupt", result.StorageID)
 		}
 		expected.BodyCount++
 		expected.BodyBytes += int64(result.Size)
@@ -184,7 +184,7 @@ func flipBit(t reporter, filesystem vfs.FS, path string, offset int64) {
 // locateBody returns the file and the byte range of the current copy of value.
 func locateBody(t reporter, store *Store, value Body) (path string, start, end int64) {
 	t.Helper()
-	stored, err := store.findCopy(value.Hash)
+	stored, err := store.findCopy(value.StorageID)
 	requireNoError(t, err)
 	start, end = stored.getExtent()
 	if stored.isLarge() {

@@ -25,7 +25,7 @@ const (
 	footerTrailerSize = identitySize + 8
 	largeTrailerSize  = identitySize + 4
 	// recordOverhead is the header plus the footer entry of a body of 128 bytes to 16 KiB.
-	recordOverhead = recordHeaderSize + body.HashSize + 3
+	recordOverhead = recordHeaderSize + body.StorageIDSize + 3
 
 	markerName      = "IDENTITY"
 	lockName        = "LOCK"
@@ -84,7 +84,7 @@ func getLargeFileSize(bodySize int) int64 {
 
 // entry is one stored copy.
 type entry struct {
-	hash body.Hash
+	id body.StorageID
 	location
 }
 
@@ -172,11 +172,11 @@ func (i identity) decodeCopy(stored entry, extent []byte) (data []byte, valid bo
 	} else {
 		data, checksum, valid = i.decodeRecord(extent, stored.offset)
 	}
-	return data, valid && len(data) == int(stored.size) && checksum == checksumBody(stored.hash, data)
+	return data, valid && len(data) == int(stored.size) && checksum == checksumBody(stored.id, data)
 }
 
 // scanRecords returns the intact records of a whole segment, searching byte by byte after damage.
-// Each hash is computed from the data, so no file content can give a name to the wrong bytes.
+// Each id is computed from the data, so no file content can give a name to the wrong bytes.
 func (i identity) scanRecords(content []byte) (entries []entry) {
 	var zeros [256]byte
 	for offset := identitySize; offset < len(content); {
@@ -186,8 +186,8 @@ func (i identity) scanRecords(content []byte) (entries []entry) {
 			continue
 		}
 		if data, checksum, valid := i.decodeRecord(content[offset:], uint32(offset)); valid {
-			if hash := body.Sum(data); checksum == checksumBody(hash, data) {
-				entries = append(entries, entry{hash, location{i.fileID, uint32(offset), uint32(len(data))}})
+			if id := body.ComputeStorageID(data); checksum == checksumBody(id, data) {
+				entries = append(entries, entry{id, location{i.fileID, uint32(offset), uint32(len(data))}})
 				offset += recordHeaderSize + len(data)
 				continue
 			}
@@ -210,7 +210,7 @@ type footerBuilder struct {
 
 func (f *footerBuilder) addEntry(stored entry) {
 	start, end := stored.getExtent()
-	f.encoded = append(f.encoded, stored.hash[:]...)
+	f.encoded = append(f.encoded, stored.id[:]...)
 	f.encoded = binary.AppendUvarint(f.encoded, uint64(start-f.recordsEnd))
 	f.encoded = binary.AppendUvarint(f.encoded, uint64(stored.size))
 	f.recordCount++
@@ -235,21 +235,21 @@ func (i identity) decodeFooter(entries []entry, footer []byte, footerOffset int6
 	}
 	var recordsEnd uint64
 	for input := footer[:len(footer)-footerTrailerSize]; len(input) > 0; {
-		if len(input) < body.HashSize {
+		if len(input) < body.StorageIDSize {
 			return nil, errDamaged
 		}
-		gap, gapLength := binary.Uvarint(input[body.HashSize:])
+		gap, gapLength := binary.Uvarint(input[body.StorageIDSize:])
 		if gapLength <= 0 || gap > largeOffset {
 			return nil, errDamaged
 		}
-		size, sizeLength := binary.Uvarint(input[body.HashSize+gapLength:])
+		size, sizeLength := binary.Uvarint(input[body.StorageIDSize+gapLength:])
 		offset := recordsEnd + gap
 		recordsEnd = offset + recordHeaderSize + size
 		if sizeLength <= 0 || size > body.MaxSize || recordsEnd > uint64(footerOffset) {
 			return nil, errDamaged
 		}
-		entries = append(entries, entry{body.Hash(input), location{i.fileID, uint32(offset), uint32(size)}})
-		input = input[body.HashSize+gapLength+sizeLength:]
+		entries = append(entries, entry{body.StorageID(input), location{i.fileID, uint32(offset), uint32(size)}})
+		input = input[body.StorageIDSize+gapLength+sizeLength:]
 	}
 	return entries, nil
 }
@@ -258,7 +258,7 @@ func formatSegmentName(fileID uint32) string { return fmt.Sprintf("%010d%s", fil
 
 // formatLargeName puts the whole index entry in the name, so recovery does not open the file.
 func formatLargeName(stored entry) string {
-	return fmt.Sprintf("%010d-%s-%d%s", stored.fileID, stored.hash, stored.size, largeSuffix)
+	return fmt.Sprintf("%010d-%s-%d%s", stored.fileID, stored.id, stored.size, largeSuffix)
 }
 
 func parseSegmentName(name string) (fileID uint32, valid bool) {
@@ -272,8 +272,8 @@ func parseLargeName(name string) (stored entry, valid bool) {
 		return entry{}, false
 	}
 	fileID, fileIDErr := strconv.ParseUint(fields[0], 10, 32)
-	hash, hashErr := body.ParseHash(fields[1])
+	id, idErr := body.ParseStorageID(fields[1])
 	size, sizeErr := strconv.ParseUint(fields[2], 10, 32)
-	stored = entry{hash, location{uint32(fileID), largeOffset, uint32(size)}}
-	return stored, errors.Join(fileIDErr, hashErr, sizeErr) == nil && fileID != 0 && size <= body.MaxSize && name == formatLargeName(stored)
+	stored = entry{id, location{uint32(fileID), largeOffset, uint32(size)}}
+	return stored, errors.Join(fileIDErr, idErr, sizeErr) == nil && fileID != 0 && size <= body.MaxSize && name == formatLargeName(stored)
 }

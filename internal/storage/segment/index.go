@@ -26,14 +26,14 @@ type slot struct {
 	next uint32
 }
 
-// shard is a linear hash table of the hashes that share shardPrefixLength bits. It grows by one
+// shard is a linear hash table of the ids that share shardPrefixLength bits. It grows by one
 // bucket at a time, so no insertion stalls, and an entry only ever moves to a higher bucket.
 type shard struct {
 	buckets    []uint32
 	entryCount int
 }
 
-// index maps hashes to locations in about 52 bytes per body. The 48-byte slots are mapped outside
+// index maps storage ids to locations in about 52 bytes per body. The 48-byte slots are mapped outside
 // the Go heap, where the garbage collector would reserve as much again. A slot never moves.
 // The caller serializes writes with reads.
 type index struct {
@@ -52,59 +52,59 @@ func (x *index) getSlot(number uint32) *slot {
 	return &x.chunks[number/chunkSlotCount][number%chunkSlotCount]
 }
 
-func getShardKey(hash *body.Hash) uint32 {
-	return binary.BigEndian.Uint32(hash[:]) >> (32 - shardPrefixLength)
+func getShardKey(id *body.StorageID) uint32 {
+	return binary.BigEndian.Uint32(id[:]) >> (32 - shardPrefixLength)
 }
 
-func (x *index) getShard(hash *body.Hash) *shard { return &x.shards[getShardKey(hash)] }
+func (x *index) getShard(id *body.StorageID) *shard { return &x.shards[getShardKey(id)] }
 
-func (x *index) getBucket(table *shard, hash *body.Hash) *uint32 {
+func (x *index) getBucket(table *shard, id *body.StorageID) *uint32 {
 	mask := uint64(1)<<bits.Len(uint(len(table.buckets)-1)) - 1
-	number := maphash.Bytes(x.seed, hash[:]) & mask
+	number := maphash.Bytes(x.seed, id[:]) & mask
 	if number >= uint64(len(table.buckets)) {
 		number &= mask >> 1
 	}
 	return &table.buckets[number]
 }
 
-// findLink returns the link that holds the slot number of hash, or the 0 that ends its chain.
-func (x *index) findLink(table *shard, hash *body.Hash) *uint32 {
-	link := x.getBucket(table, hash)
-	for *link != 0 && x.getSlot(*link).hash != *hash {
+// findLink returns the link that holds the slot number of id, or the 0 that ends its chain.
+func (x *index) findLink(table *shard, id *body.StorageID) *uint32 {
+	link := x.getBucket(table, id)
+	for *link != 0 && x.getSlot(*link).id != *id {
 		link = &x.getSlot(*link).next
 	}
 	return link
 }
 
-func (x *index) getLocation(hash body.Hash) (location, bool) {
-	if table := x.getShard(&hash); table.entryCount > 0 {
-		if number := *x.findLink(table, &hash); number != 0 {
+func (x *index) getLocation(id body.StorageID) (location, bool) {
+	if table := x.getShard(&id); table.entryCount > 0 {
+		if number := *x.findLink(table, &id); number != 0 {
 			return x.getSlot(number).location, true
 		}
 	}
 	return location{}, false
 }
 
-// prefetchChains reads the hash chains of count hashes in step, so that their cache misses overlap.
+// prefetchChains reads the hash chains of count ids in step, so that their cache misses overlap.
 // Searching them one by one would wait for each miss in turn. Its result has no meaning.
 //
 //go:noinline
-func (x *index) prefetchChains(count int, getHash func(hashIndex int) *body.Hash) (sink int) {
+func (x *index) prefetchChains(count int, getID func(idIndex int) *body.StorageID) (sink int) {
 	count = min(count, prefetchCount)
-	for hashIndex := range count {
-		sink += x.getShard(getHash(hashIndex)).entryCount
+	for idIndex := range count {
+		sink += x.getShard(getID(idIndex)).entryCount
 	}
 	links := make([]*uint32, 0, prefetchCount)
-	for hashIndex := range count {
-		if hash := getHash(hashIndex); x.getShard(hash).entryCount > 0 {
-			links = append(links, x.getBucket(x.getShard(hash), hash))
+	for idIndex := range count {
+		if id := getID(idIndex); x.getShard(id).entryCount > 0 {
+			links = append(links, x.getBucket(x.getShard(id), id))
 		}
 	}
 	for range prefetchDepth {
 		for linkIndex, link := range links {
 			// The end of a chain leads to slot 0, which leads to itself: no branch depends on a miss.
 			next := x.getSlot(*link)
-			sink += int(next.hash[0])
+			sink += int(next.id[0])
 			links[linkIndex] = &next.next
 		}
 	}
@@ -113,11 +113,11 @@ func (x *index) prefetchChains(count int, getHash func(hashIndex int) *body.Hash
 
 // setEntry returns the location that stored replaces, which has fileID 0 if there was none.
 func (x *index) setEntry(stored entry) (previous location, err error) {
-	table := x.getShard(&stored.hash)
+	table := x.getShard(&stored.id)
 	if table.buckets == nil {
 		table.buckets = make([]uint32, 1)
 	}
-	link := x.findLink(table, &stored.hash)
+	link := x.findLink(table, &stored.id)
 	if *link != 0 {
 		existing := x.getSlot(*link)
 		previous, existing.location = existing.location, stored.location
@@ -142,7 +142,7 @@ func (x *index) splitBucket(table *shard) {
 	table.buckets = append(table.buckets, 0)
 	for number != 0 {
 		moved := x.getSlot(number)
-		bucket := x.getBucket(table, &moved.hash)
+		bucket := x.getBucket(table, &moved.id)
 		number, moved.next, *bucket = moved.next, *bucket, number
 	}
 }
@@ -165,13 +165,13 @@ func (x *index) allocateSlot() (uint32, error) {
 	return x.slotCount - 1, nil
 }
 
-// removeEntry returns the location that hash had, which has fileID 0 if there was none.
-func (x *index) removeEntry(hash body.Hash) (previous location) {
-	table := x.getShard(&hash)
+// removeEntry returns the location that id had, which has fileID 0 if there was none.
+func (x *index) removeEntry(id body.StorageID) (previous location) {
+	table := x.getShard(&id)
 	if table.entryCount == 0 {
 		return location{}
 	}
-	link := x.findLink(table, &hash)
+	link := x.findLink(table, &id)
 	number := *link
 	if number == 0 {
 		return location{}
@@ -186,21 +186,21 @@ func (x *index) removeEntry(hash body.Hash) (previous location) {
 	return previous
 }
 
-// appendHashes appends the hashes with the prefix from buckets start to end of one shard, and
+// appendIDs appends the ids with the prefix from buckets start to end of one shard, and
 // reports whether the shard has further buckets.
-func (x *index) appendHashes(hashes []body.Hash, prefix body.Prefix, shardKey uint32, start, end int) (_ []body.Hash, more bool) {
+func (x *index) appendIDs(ids []body.StorageID, prefix body.Prefix, shardKey uint32, start, end int) (_ []body.StorageID, more bool) {
 	table := &x.shards[shardKey]
 	if start >= len(table.buckets) {
-		return hashes, false
+		return ids, false
 	}
 	for _, number := range table.buckets[start:min(end, len(table.buckets))] {
 		for ; number != 0; number = x.getSlot(number).next {
-			if hash := x.getSlot(number).hash; prefix.Contains(hash) {
-				hashes = append(hashes, hash)
+			if id := x.getSlot(number).id; prefix.Contains(id) {
+				ids = append(ids, id)
 			}
 		}
 	}
-	return hashes, end < len(table.buckets)
+	return ids, end < len(table.buckets)
 }
 
 // appendEntries appends the entries of one chunk whose files are selected, and reports whether

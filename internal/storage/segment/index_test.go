@@ -11,12 +11,12 @@ import (
 )
 
 // makeNodeHash returns a random hash in one of prefixCount prefixes of 14 bits, as on a storage node.
-func makeNodeHash(random *rand.Rand, prefixCount int) (hash body.Hash) {
-	for offset := 0; offset < len(hash); offset += 8 {
-		binary.BigEndian.PutUint64(hash[offset:], random.Uint64())
+func makeNodeHash(random *rand.Rand, prefixCount int) (id body.StorageID) {
+	for offset := 0; offset < len(id); offset += 8 {
+		binary.BigEndian.PutUint64(id[offset:], random.Uint64())
 	}
-	binary.BigEndian.PutUint16(hash[:], uint16(random.IntN(prefixCount)*127)<<2|uint16(hash[1]&3))
-	return hash
+	binary.BigEndian.PutUint16(id[:], uint16(random.IntN(prefixCount)*127)<<2|uint16(id[1]&3))
+	return id
 }
 
 func TestIndexMatchesMap(t *testing.T) {
@@ -24,39 +24,39 @@ func TestIndexMatchesMap(t *testing.T) {
 	store := &Store{index: newIndex()}
 	defer store.index.releaseMemory()
 	random := rand.New(rand.NewPCG(1, 2))
-	expected := make(map[body.Hash]location)
-	var hashes []body.Hash
+	expected := make(map[body.StorageID]location)
+	var ids []body.StorageID
 	for step := range uint32(3 * chunkSlotCount) {
-		hash := makeNodeHash(random, 5)
+		id := makeNodeHash(random, 5)
 		if step%4 >= 2 {
-			hash = hashes[random.IntN(len(hashes))]
+			id = ids[random.IntN(len(ids))]
 		} else {
-			hashes = append(hashes, hash)
+			ids = append(ids, id)
 		}
-		expectedPrevious := expected[hash]
+		expectedPrevious := expected[id]
 		var previous location
 		if step%4 == 3 {
-			previous = store.index.removeEntry(hash)
-			delete(expected, hash)
+			previous = store.index.removeEntry(id)
+			delete(expected, id)
 		} else {
-			expected[hash] = location{step + 1, step, step}
-			previous, _ = store.index.setEntry(entry{hash, expected[hash]})
+			expected[id] = location{step + 1, step, step}
+			previous, _ = store.index.setEntry(entry{id, expected[id]})
 		}
 		if previous != expectedPrevious {
 			t.Fatalf("step %d: previous location is %v, expected %v", step, previous, expectedPrevious)
 		}
 	}
-	hashes = slices.DeleteFunc(hashes, func(hash body.Hash) bool {
-		actual, found := store.index.getLocation(hash)
-		if actual != expected[hash] {
-			t.Fatalf("location of %s is %v, expected %v", hash, actual, expected[hash])
+	ids = slices.DeleteFunc(ids, func(id body.StorageID) bool {
+		actual, found := store.index.getLocation(id)
+		if actual != expected[id] {
+			t.Fatalf("location of %s is %v, expected %v", id, actual, expected[id])
 		}
 		return !found
 	})
-	slices.SortFunc(hashes, func(a, b body.Hash) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(ids, func(a, b body.StorageID) int { return bytes.Compare(a[:], b[:]) })
 	for _, length := range []uint8{0, 1, 8, 12, 14, 15, body.MaxPrefixLength} {
-		prefix := hashes[len(hashes)/2].Prefix(length)
-		inPrefix := slices.DeleteFunc(slices.Clone(hashes), func(hash body.Hash) bool { return !prefix.Contains(hash) })
+		prefix := ids[len(ids)/2].Prefix(length)
+		inPrefix := slices.DeleteFunc(slices.Clone(ids), func(id body.StorageID) bool { return !prefix.Contains(id) })
 		if listed := store.List(prefix); !slices.Equal(listed, inPrefix) {
 			t.Errorf("prefix %s lists %d hashes, expected %d", prefix, len(listed), len(inPrefix))
 		}

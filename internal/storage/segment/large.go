@@ -25,8 +25,8 @@ type largeFile struct {
 }
 
 // createLargeFile requires writeBarrier. publishLargeFile reports its errors.
-func (s *Store) createLargeFile(hash body.Hash, size int, class diskqueue.Class) *largeFile {
-	large := &largeFile{store: s, stored: entry{hash, location{s.allocateFileID(), largeOffset, uint32(size)}}, class: class}
+func (s *Store) createLargeFile(id body.StorageID, size int, class diskqueue.Class) *largeFile {
+	large := &largeFile{store: s, stored: entry{id, location{s.allocateFileID(), largeOffset, uint32(size)}}, class: class}
 	if large.err = s.checkWritable(); large.err != nil {
 		return large
 	}
@@ -71,7 +71,7 @@ func (f *largeFile) discard() {
 func (s *Store) putLargeBody(value Body, class diskqueue.Class) error {
 	large, rest := value.file, value.Data
 	if large == nil {
-		large = s.createLargeFile(value.Hash, len(rest), class)
+		large = s.createLargeFile(value.StorageID, len(rest), class)
 		// Large Go allocations are page-aligned, so usually only the last block is copied.
 		if getMisalignment(rest) == 0 {
 			large.appendBlocks(rest[:alignDown(int64(len(rest)))])

@@ -17,7 +17,7 @@ type model struct {
 	memory  *vfs.MemFS
 	store   *Store
 	pool    []Body
-	present map[body.Hash]Body
+	present map[body.StorageID]Body
 }
 
 func (m *model) drawBodies(t *rapid.T) (bodies []Body) {
@@ -30,7 +30,7 @@ func (m *model) drawBodies(t *rapid.T) (bodies []Body) {
 func (m *model) putBodies(t *rapid.T, bodies []Body) {
 	requireNoError(t, m.store.Put(bodies))
 	for _, value := range bodies {
-		m.present[value.Hash] = value
+		m.present[value.StorageID] = value
 	}
 }
 
@@ -43,8 +43,8 @@ func (m *model) restart(t *rapid.T) {
 	m.store = openStore(t, makeOptions(m.memory))
 	// Deleted copies may reappear.
 	for _, value := range m.pool {
-		if _, err := m.store.Read(value.Hash); err == nil {
-			m.present[value.Hash] = value
+		if _, err := m.store.Read(value.StorageID); err == nil {
+			m.present[value.StorageID] = value
 		} else if !errors.Is(err, body.ErrCorrupt) {
 			requireErrorIs(t, err, ErrNotFound)
 		}
@@ -58,7 +58,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		pool = append(pool, makeBody(seed, seed*seed*9))
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{memory: vfs.NewCrashableMem(), pool: pool, present: make(map[body.Hash]Body)}
+		m := &model{memory: vfs.NewCrashableMem(), pool: pool, present: make(map[body.StorageID]Body)}
 		m.store = openStore(t, makeOptions(m.memory))
 		defer func() { _ = m.store.Close() }()
 		t.Repeat(map[string]func(*rapid.T){
@@ -69,7 +69,7 @@ func TestStoreMatchesModel(t *testing.T) {
 				bodies := m.drawBodies(t)
 				deleteBodies(t, m.store, bodies)
 				for _, value := range bodies {
-					delete(m.present, value.Hash)
+					delete(m.present, value.StorageID)
 				}
 			},
 			"corrupt and put": func(t *rapid.T) {

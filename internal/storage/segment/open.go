@@ -37,7 +37,7 @@ func Open(options Options) (*Store, error) {
 		segments:    make(map[uint32]*segmentUsage),
 		fixedFiles:  make(map[string]inode),
 		largeCopies: make(map[uint32]entry),
-		unreadable:  make(map[body.Hash]bool),
+		unreadable:  make(map[body.StorageID]bool),
 	}
 	s.markers.fileIDs = make(map[uint32]bool)
 	s.treeBuilds.slots = make(chan struct{}, maxTreeBuildCount)
@@ -68,7 +68,7 @@ func (o *Options) applyDefaults() error {
 	o.LargeBodyBytes = cmp.Or(o.LargeBodyBytes, defaultLargeBodyBytes)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.OnCorrupt == nil {
-		o.OnCorrupt = func(body.Hash) {}
+		o.OnCorrupt = func(body.StorageID) {}
 	}
 	if o.FS == nil {
 		o.FS = vfs.Default
@@ -164,7 +164,7 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry, isRetry bool) ([]ent
 		if !isRetry {
 			return true
 		}
-		_, found := s.index.getLocation(entries[entryIndex].hash)
+		_, found := s.index.getLocation(entries[entryIndex].id)
 		return !found
 	})
 	scanned := entries
@@ -261,12 +261,12 @@ func (s *Store) recoverSegment(loaded *segmentWriter) (entries []entry, retained
 	return entries, nil, s.writeFooter(loaded)
 }
 
-// endsInFooter reports whether prefix, the start of the file, reaches at least one hash into the footer of the scanned
+// endsInFooter reports whether prefix, the start of the file, reaches at least one id into the footer of the scanned
 // records. The rest of the file then holds no record.
 func endsInFooter(loaded *segmentWriter, prefix []byte) bool {
 	footer := loaded.footer.encodeFooter(loaded.identity)
 	start := loaded.fileBytes - int64(len(footer))
-	return start >= loaded.footer.recordsEnd && start+body.HashSize <= int64(len(prefix)) && bytes.HasPrefix(footer, prefix[start:])
+	return start >= loaded.footer.recordsEnd && start+body.StorageIDSize <= int64(len(prefix)) && bytes.HasPrefix(footer, prefix[start:])
 }
 
 // readWholeSegment returns zeros for the blocks at unreadableOffsets, which then cost only their own bodies.

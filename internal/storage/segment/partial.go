@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-// Only its data gives the hash of a record, so nobody can tell whether an unreadable block holds the last copy of a body.
+// Only its data gives the id of a record, so nobody can tell whether an unreadable block holds the last copy of a body.
 // Compaction therefore never removes a partial segment. It relocates the indexed copies, and punches holes around the
 // bytes that may belong to other records.
 

@@ -56,7 +56,7 @@ func TestPartialSegmentFreesGarbageAndKeepsUnreadableRecords(t *testing.T) {
 			store := openStore(t, options)
 			hidden := findLostBodies(t, store, bodies)
 			require.NotEmpty(t, hidden)
-			live, garbage := splitBodies(slices.DeleteFunc(bodies, func(value Body) bool { return !store.Has(value.Hash) }), 10)
+			live, garbage := splitBodies(slices.DeleteFunc(bodies, func(value Body) bool { return !store.Has(value.StorageID) }), 10)
 			deleteBodies(t, store, garbage)
 			expected = slices.Concat(live, hidden)
 			require.NoError(t, store.Compact(nil))

@@ -18,7 +18,7 @@ func (s *Store) punchGarbage(fileID uint32) error {
 	usage := *s.segments[fileID]
 	// A sealed segment gains no copy, so equal counts prove that entries lacks none.
 	entries = slices.DeleteFunc(entries, func(stored entry) bool {
-		current, _ := s.index.getLocation(stored.hash)
+		current, _ := s.index.getLocation(stored.id)
 		return current != stored.location
 	})
 	s.mutex.RUnlock()

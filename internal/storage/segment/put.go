@@ -44,7 +44,7 @@ func (s *Store) PutForRepair(bodies []Body) error { return s.putBodies(bodies, d
 func (s *Store) putBodies(bodies []Body, class diskqueue.Class) error {
 	for _, value := range bodies {
 		if len(value.Data) > body.MaxSize {
-			return fmt.Errorf("body %s is %d bytes, expected at most %d", value.Hash, len(value.Data), body.MaxSize)
+			return fmt.Errorf("body %s is %d bytes, expected at most %d", value.StorageID, len(value.Data), body.MaxSize)
 		}
 	}
 	s.writeBarrier.RLock()

@@ -21,17 +21,17 @@ const (
 
 // Read returns a body whose checksum matched, in a slice from buffer.Get. The error wraps ErrNotFound,
 // or body.ErrCorrupt if the copy is damaged or unreadable, and no longer counts.
-func (s *Store) Read(hash body.Hash) ([]byte, error) {
-	return s.readWhole(hash, forGet, diskqueue.Bulk)
+func (s *Store) Read(id body.StorageID) ([]byte, error) {
+	return s.readWhole(id, forGet, diskqueue.Bulk)
 }
 
 // ReadForRepair is Read behind the tenants' requests.
-func (s *Store) ReadForRepair(hash body.Hash) ([]byte, error) {
-	return s.readWhole(hash, forRepair, diskqueue.Background)
+func (s *Store) ReadForRepair(id body.StorageID) ([]byte, error) {
+	return s.readWhole(id, forRepair, diskqueue.Background)
 }
 
-func (s *Store) readWhole(hash body.Hash, purpose readPurpose, class diskqueue.Class) ([]byte, error) {
-	_, data, pooled, err := s.readBody(hash, purpose, class)
+func (s *Store) readWhole(id body.StorageID, purpose readPurpose, class diskqueue.Class) ([]byte, error) {
+	_, data, pooled, err := s.readBody(id, purpose, class)
 	if err != nil {
 		return nil, err
 	}
@@ -47,13 +47,13 @@ func moveToStart(pooled, data []byte) []byte {
 }
 
 // Verify re-hashes a copy and returns its size. Its errors are those of Read.
-func (s *Store) Verify(hash body.Hash) (size int, err error) {
-	size, _, err = s.verifyBody(hash)
+func (s *Store) Verify(id body.StorageID) (size int, err error) {
+	size, _, err = s.verifyBody(id)
 	return size, err
 }
 
-func (s *Store) verifyBody(hash body.Hash) (size int, tree body.Tree, err error) {
-	stored, data, pooled, err := s.readBody(hash, forVerification, diskqueue.Bulk)
+func (s *Store) verifyBody(id body.StorageID) (size int, tree body.Tree, err error) {
+	stored, data, pooled, err := s.readBody(id, forVerification, diskqueue.Bulk)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -67,17 +67,17 @@ func (s *Store) verifyBody(hash body.Hash) (size int, tree body.Tree, err error)
 
 // verifyData compares the data of a copy with its hash, and repairs the copy's tree if they match.
 func (s *Store) verifyData(stored entry, data []byte) (body.Tree, error) {
-	tree, err := body.VerifyWithTree(data, stored.hash)
+	tree, err := body.VerifyWithTree(data, stored.id.GetExpectedHash())
 	if err == nil {
 		s.repairTree(stored, tree)
 	}
 	return tree, err
 }
 
-// readBody returns the current copy of hash. data is a part of pooled, which goes to buffer.Put.
-func (s *Store) readBody(hash body.Hash, purpose readPurpose, class diskqueue.Class) (stored entry, data, pooled []byte, err error) {
+// readBody returns the current copy of id. data is a part of pooled, which goes to buffer.Put.
+func (s *Store) readBody(id body.StorageID, purpose readPurpose, class diskqueue.Class) (stored entry, data, pooled []byte, err error) {
 	for {
-		if stored, err = s.findCopy(hash); err != nil {
+		if stored, err = s.findCopy(id); err != nil {
 			return entry{}, nil, nil, err
 		}
 		if purpose == forVerification {
@@ -93,9 +93,9 @@ func (s *Store) readBody(hash body.Hash, purpose readPurpose, class diskqueue.Cl
 			s.markReadable(stored)
 			return stored, data, pooled, nil
 		case errors.Is(err, ErrClosed):
-			return entry{}, nil, nil, fmt.Errorf("read body %s: %w", hash, err)
+			return entry{}, nil, nil, fmt.Errorf("read body %s: %w", id, err)
 		case isDamage(err) && s.dropCorruptCopy(stored, err), !isDamage(err) && s.markUnreadable(stored, err):
-			return entry{}, nil, nil, fmt.Errorf("%w: body %s in file %d: %w", body.ErrCorrupt, hash, stored.fileID, err)
+			return entry{}, nil, nil, fmt.Errorf("%w: body %s in file %d: %w", body.ErrCorrupt, id, stored.fileID, err)
 		}
 		// The copy was moved or deleted during the read.
 	}
@@ -161,11 +161,11 @@ func (s *Store) acquireCopyFile(stored entry, purpose readPurpose) (*sharedFile,
 // dropCorruptCopy removes stored from the index, and reports whether it was still the current copy.
 func (s *Store) dropCorruptCopy(stored entry, cause error) bool {
 	s.mutex.Lock()
-	if current, _ := s.index.getLocation(stored.hash); current != stored.location {
+	if current, _ := s.index.getLocation(stored.id); current != stored.location {
 		s.mutex.Unlock()
 		return false
 	}
-	s.index.removeEntry(stored.hash)
+	s.index.removeEntry(stored.id)
 	obsolete := s.releaseCopyLocked(nil, stored)
 	if !stored.isLarge() {
 		s.segments[stored.fileID].damaged = true
@@ -175,7 +175,7 @@ func (s *Store) dropCorruptCopy(stored entry, cause error) bool {
 
 	s.createDamageMarker(stored.fileID, cause)
 	cause = errors.Join(cause, s.removeLargeFiles(obsolete))
-	s.options.Logger.Warn("dropped a corrupt copy", "hash", stored.hash.String(), "file_id", stored.fileID, "error", cause)
-	s.options.OnCorrupt(stored.hash)
+	s.options.Logger.Warn("dropped a corrupt copy", "hash", stored.id.String(), "file_id", stored.fileID, "error", cause)
+	s.options.OnCorrupt(stored.id)
 	return true
 }

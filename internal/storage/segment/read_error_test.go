@@ -28,7 +28,7 @@ func makeMixedBodies() []Body {
 
 func countCopies(store *Store, bodies []Body) (count int) {
 	for _, value := range bodies {
-		if store.Has(value.Hash) {
+		if store.Has(value.StorageID) {
 			count++
 		}
 	}
@@ -80,9 +80,9 @@ func TestCopiesOutlastReadErrors(t *testing.T) {
 func TestLastingReadErrorLeadsToReplacement(t *testing.T) {
 	t.Parallel()
 	var cause error
-	var reported []body.Hash
+	var reported []body.StorageID
 	options, bodies := makeOptions(injectReadErrors(vfs.NewMem(), &cause)), makeMixedBodies()
-	options.OnCorrupt = func(hash body.Hash) { reported = append(reported, hash) }
+	options.OnCorrupt = func(id body.StorageID) { reported = append(reported, id) }
 	store := openStore(t, options)
 	defer closeStore(t, store)
 	require.NoError(t, store.Put(bodies))

@@ -63,7 +63,7 @@ func (s *Store) sampleCopies() (sample []entry) {
 	defer s.mutex.RUnlock()
 	for attempt := 0; s.index.slotCount > 1 && attempt < probedSlotCount && len(sample) < probedCopyCount; attempt++ {
 		stored := s.index.getSlot(rand.Uint32N(s.index.slotCount)).entry //nolint:gosec // The sample is no secret.
-		if stored.fileID != 0 && !s.unreadable[stored.hash] {
+		if stored.fileID != 0 && !s.unreadable[stored.id] {
 			sample = append(sample, stored)
 		}
 	}

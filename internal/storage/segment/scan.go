@@ -63,7 +63,7 @@ func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 	defer buffer.Put(pooled)
 	copies := make([]loadedCopy, 0, len(run))
 	for _, stored := range run {
-		if current, _ := s.findCopy(stored.hash); current != stored {
+		if current, _ := s.findCopy(stored.id); current != stored {
 			continue
 		}
 		if start, end := stored.getExtent(); runErr == nil {
@@ -74,7 +74,7 @@ func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 			}
 		}
 		// A read of this copy alone decides whether it is corrupt. Its buffer is not recycled.
-		switch current, data, _, err := s.readBody(stored.hash, forVerification, diskqueue.Background); {
+		switch current, data, _, err := s.readBody(stored.id, forVerification, diskqueue.Background); {
 		case err == nil:
 			copies = append(copies, loadedCopy{entry: current, data: data})
 		case errors.Is(err, body.ErrCorrupt):
@@ -148,7 +148,7 @@ func (s *Store) verifyHashes(copies []loadedCopy, cursor uint32, visit func(Scru
 				loaded.corrupt = s.dropCorruptCopy(loaded.entry, err)
 			}
 		}
-		if err := visit(ScrubResult{loaded.hash, int(loaded.size), loaded.corrupt, cursor}); err != nil {
+		if err := visit(ScrubResult{loaded.id, int(loaded.size), loaded.corrupt, cursor}); err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,7 @@ type segmentUsage struct {
 
 // Store is the body storage of one node.
 //
-// A copy enters the index only after its fsync. Among the copies of a hash in segments the index
+// A copy enters the index only after its fsync. Among the copies of a body in segments the index
 // holds the one appended last, both while running and after recovery.
 //
 // The lock order is compactionMutex, writeBarrier, writerMutex, mutex.
@@ -66,72 +66,72 @@ type Store struct {
 	largeCopies map[uint32]entry // by file id
 	// replacedCopies still have their files. A removal during the put would delay its receipt.
 	replacedCopies []entry
-	unreadable     map[body.Hash]bool
+	unreadable     map[body.StorageID]bool
 	lastFileID     uint32
 	counters       Stats
 	closed         bool
 }
 
 // Size returns the size of a durable copy, without reading the disk.
-func (s *Store) Size(hash body.Hash) (size int, found bool) {
-	stored, err := s.findCopy(hash)
+func (s *Store) Size(id body.StorageID) (size int, found bool) {
+	stored, err := s.findCopy(id)
 	return int(stored.size), err == nil
 }
 
 // Has reports whether the store has a durable copy whose last read did not fail. It does not read the disk.
-func (s *Store) Has(hash body.Hash) bool {
+func (s *Store) Has(id body.StorageID) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	_, found := s.index.getLocation(hash)
-	return found && !s.unreadable[hash]
+	_, found := s.index.getLocation(id)
+	return found && !s.unreadable[id]
 }
 
-func (s *Store) findCopy(hash body.Hash) (entry, error) {
+func (s *Store) findCopy(id body.StorageID) (entry, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.closed {
 		return entry{}, ErrClosed
 	}
-	current, found := s.index.getLocation(hash)
+	current, found := s.index.getLocation(id)
 	if !found {
 		return entry{}, ErrNotFound
 	}
-	return entry{hash, current}, nil
+	return entry{id, current}, nil
 }
 
-// List returns, in ascending order, the hashes with the prefix. It includes every body that is
+// List returns, in ascending order, the ids with the prefix. It includes every body that is
 // present throughout the call, and does not read the disk.
-func (s *Store) List(prefix body.Prefix) []body.Hash {
-	var hashes []body.Hash
-	firstHash, work := prefix.FirstHash(), s.options.CPUThrottle.StartWork()
+func (s *Store) List(prefix body.Prefix) []body.StorageID {
+	var ids []body.StorageID
+	firstID, work := prefix.GetFirstID(), s.options.CPUThrottle.StartWork()
 	for shardIndex := range uint32(1) << max(0, shardPrefixLength-int(prefix.Length)) {
 		for start, more := 0, true; more; start += lockedBatchSize {
 			s.mutex.RLock()
-			hashes, more = s.index.appendHashes(hashes, prefix, getShardKey(&firstHash)+shardIndex, start, start+lockedBatchSize)
+			ids, more = s.index.appendIDs(ids, prefix, getShardKey(&firstID)+shardIndex, start, start+lockedBatchSize)
 			s.mutex.RUnlock()
-			if cap(hashes)-len(hashes) < min(len(hashes), 2*lockedBatchSize) {
-				hashes = slices.Grow(hashes, len(hashes)) // append would grow it by only a quarter, under the lock
+			if cap(ids)-len(ids) < min(len(ids), 2*lockedBatchSize) {
+				ids = slices.Grow(ids, len(ids)) // append would grow it by only a quarter, under the lock
 			}
 			work.Pause()
 		}
 	}
-	hashes = body.SortByHash(hashes, prefix.Length, func(hash *body.Hash) *body.Hash { return hash }, work.CountStep)
-	return slices.Compact(hashes) // A bucket split between two batches can repeat a hash.
+	ids = body.SortByID(ids, prefix.Length, func(id *body.StorageID) *body.StorageID { return id }, work.CountStep)
+	return slices.Compact(ids) // A bucket split between two batches can repeat an id.
 }
 
 // Delete removes the copies that exist and returns their number. It does not fsync.
-func (s *Store) Delete(hashes []body.Hash) (deletedCount int, err error) {
+func (s *Store) Delete(ids []body.StorageID) (deletedCount int, err error) {
 	s.writeBarrier.RLock()
 	defer s.writeBarrier.RUnlock()
 	if s.closed {
 		return 0, ErrClosed
 	}
-	for batch := range slices.Chunk(hashes, lockedBatchSize) {
+	for batch := range slices.Chunk(ids, lockedBatchSize) {
 		var obsolete []entry
 		s.mutex.Lock()
-		for _, hash := range batch {
-			if previous := s.index.removeEntry(hash); previous.fileID != 0 {
-				obsolete = s.releaseCopyLocked(obsolete, entry{hash, previous})
+		for _, id := range batch {
+			if previous := s.index.removeEntry(id); previous.fileID != 0 {
+				obsolete = s.releaseCopyLocked(obsolete, entry{id, previous})
 				deletedCount++
 			}
 		}
@@ -147,7 +147,7 @@ func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bo
 	s.mutex.Lock()
 	for entryIndex, stored := range entries {
 		if rest := entries[entryIndex:]; entryIndex%prefetchCount == 0 {
-			s.index.prefetchChains(len(rest), func(hashIndex int) *body.Hash { return &rest[hashIndex].hash })
+			s.index.prefetchChains(len(rest), func(idIndex int) *body.StorageID { return &rest[idIndex].id })
 		}
 		if isCurrent != nil && !isCurrent(entryIndex) {
 			continue
@@ -161,7 +161,7 @@ func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bo
 			s.largeCopies[stored.fileID] = stored
 		}
 		if previous.fileID != 0 {
-			s.replacedCopies = s.releaseCopyLocked(s.replacedCopies, entry{stored.hash, previous})
+			s.replacedCopies = s.releaseCopyLocked(s.replacedCopies, entry{stored.id, previous})
 		}
 	}
 	s.mutex.Unlock()

@@ -38,7 +38,7 @@ func TestBodiesOfEverySizeSurviveRestart(t *testing.T) {
 			bodies = append(bodies, makeBody(seed, size))
 		}
 		misaligned := makeBody(99, 2<<20+5).Data[1:]
-		bodies = append(bodies, Body{Hash: body.Sum(misaligned), Data: misaligned})
+		bodies = append(bodies, Body{StorageID: body.ComputeStorageID(misaligned), Data: misaligned})
 		store := openStore(t, options)
 		for index, value := range bodies {
 			requireNoError(t, store.Put([]Body{value}))
@@ -119,7 +119,7 @@ func TestCloseInterruptsCompaction(t *testing.T) {
 	deleteBodies(t, store, deleted)
 	requireErrorIs(t, store.Compact(func(int) error { return store.Close() }), ErrClosed)
 
-	_, readErr := store.Read(bodies[0].Hash)
+	_, readErr := store.Read(bodies[0].StorageID)
 	_, deleteErr := store.Delete(getHashes(bodies))
 	for _, err := range []error{readErr, deleteErr, store.Put(bodies), store.Scrub(0, nil), store.Close()} {
 		requireErrorIs(t, err, ErrClosed)
@@ -177,7 +177,7 @@ func TestConcurrentPutsShareCommit(t *testing.T) {
 		if operation.Kind != errorfs.OpFileSyncData || !isArmed.CompareAndSwap(true, false) {
 			return nil
 		}
-		if store.Has(bodies[0].Hash) {
+		if store.Has(bodies[0].StorageID) {
 			t.Error("a body is indexed before its fsync")
 		}
 		for _, value := range bodies[1:] {
@@ -265,7 +265,7 @@ func TestCompactionRespectsChangesDuringCopy(t *testing.T) {
 	beforeWrite = func() { deleteBodies(t, store, bodies[:2]) }
 	requireNoError(t, store.Compact(nil))
 	if listed := store.List(body.Prefix{}); !slices.Equal(listed, getHashes(bodies[2:3])) {
-		t.Fatalf("hashes are %v, expected only %s", listed, bodies[2].Hash)
+		t.Fatalf("hashes are %v, expected only %s", listed, bodies[2].StorageID)
 	}
 	requireNoError(t, store.Put(bodies[:1]))
 	recovered := openStore(t, makeOptions(cloneAfterPowerLoss(memory, 0, 0)))
@@ -324,12 +324,12 @@ func TestConcurrentOperationsKeepBodies(t *testing.T) {
 func verifyReadable(store *Store, bodies []Body) error {
 	listed := store.List(body.Prefix{})
 	for _, value := range bodies {
-		data, err := store.Read(value.Hash)
+		data, err := store.Read(value.StorageID)
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(data, value.Data) || !slices.Contains(listed, value.Hash) {
-			return fmt.Errorf("body %s has wrong bytes or is not listed", value.Hash)
+		if !bytes.Equal(data, value.Data) || !slices.Contains(listed, value.StorageID) {
+			return fmt.Errorf("body %s has wrong bytes or is not listed", value.StorageID)
 		}
 	}
 	return nil
@@ -365,7 +365,7 @@ func TestScrubAndCompactionSpanSeveralIndexPasses(t *testing.T) {
 	bodies := make([]Body, maxCollectedEntries*3/2)
 	for index := range bodies {
 		data := binary.LittleEndian.AppendUint32(nil, uint32(index))
-		bodies[index] = Body{Hash: body.Sum(data), Data: data}
+		bodies[index] = Body{StorageID: body.ComputeStorageID(data), Data: data}
 	}
 	requireNoError(t, store.Put(bodies))
 	deleted, live := splitBodies(bodies, 3)
@@ -388,14 +388,14 @@ func TestScrubResumesAtCursor(t *testing.T) {
 	errStop := errors.New("stop")
 	var cursor uint32
 	requireErrorIs(t, store.Scrub(0, func(result ScrubResult) error {
-		if cursor = result.Cursor; result.Hash == bodies[70].Hash {
+		if cursor = result.Cursor; result.StorageID == bodies[70].StorageID {
 			return errStop
 		}
 		return nil
 	}), errStop)
-	var visited []body.Hash
+	var visited []body.StorageID
 	requireNoError(t, store.Scrub(cursor, func(result ScrubResult) error {
-		visited = append(visited, result.Hash)
+		visited = append(visited, result.StorageID)
 		return nil
 	}))
 	if start := len(bodies) - len(visited); start == 0 || start > 70 || !slices.Equal(visited, getHashes(bodies[start:])) {

@@ -15,11 +15,11 @@ const maxUnreadableCount = 1 << 20
 // markUnreadable reports whether stored was still the current copy.
 func (s *Store) markUnreadable(stored entry, cause error) bool {
 	s.mutex.Lock()
-	current, _ := s.index.getLocation(stored.hash)
+	current, _ := s.index.getLocation(stored.id)
 	isCurrent, previousCount := current == stored.location, len(s.unreadable)
-	isNew := isCurrent && !s.unreadable[stored.hash] && previousCount < maxUnreadableCount
+	isNew := isCurrent && !s.unreadable[stored.id] && previousCount < maxUnreadableCount
 	if isNew {
-		s.unreadable[stored.hash] = true
+		s.unreadable[stored.id] = true
 		s.counters.CorruptCount++
 		if !stored.isLarge() {
 			s.segments[stored.fileID].unreadableCount++
@@ -34,29 +34,29 @@ func (s *Store) markUnreadable(stored entry, cause error) bool {
 		_ = s.failDisk(fmt.Sprintf("read %d copies", previousCount), cause)
 	} else if isNew {
 		if count := previousCount + 1; count&previousCount == 0 { // Powers of 2 limit the log's growth.
-			s.options.Logger.Warn("a copy is unreadable", "hash", stored.hash.String(), "unreadable_count", count, "error", cause)
+			s.options.Logger.Warn("a copy is unreadable", "hash", stored.id.String(), "unreadable_count", count, "error", cause)
 		}
 		s.createDamageMarker(stored.fileID, cause)
-		s.options.OnCorrupt(stored.hash)
+		s.options.OnCorrupt(stored.id)
 	}
 	return isCurrent
 }
 
 // markReadable follows a successful read of stored.
 func (s *Store) markReadable(stored entry) {
-	if s.Has(stored.hash) {
+	if s.Has(stored.id) {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if current, _ := s.index.getLocation(stored.hash); current == stored.location {
+	if current, _ := s.index.getLocation(stored.id); current == stored.location {
 		s.clearUnreadableLocked(stored)
 	}
 }
 
 func (s *Store) clearUnreadableLocked(stored entry) {
-	if s.unreadable[stored.hash] {
-		delete(s.unreadable, stored.hash)
+	if s.unreadable[stored.id] {
+		delete(s.unreadable, stored.id)
 		if !stored.isLarge() {
 			s.segments[stored.fileID].unreadableCount--
 		}

@@ -34,7 +34,7 @@ func TestRecoveryIgnoresAValueThatEqualsTheFooterOfItsSegment(t *testing.T) {
 	footer := new(footerBuilder).encodeFooter(store.active.identity)
 	data := makeBody(2, 2*zeroFillWriteBytes-int(store.active.end)-recordHeaderSize).Data
 	copy(data[len(data)-len(footer):], footer)
-	last := Body{Hash: body.Sum(data), Data: data}
+	last := Body{StorageID: body.ComputeStorageID(data), Data: data}
 	requireNoError(t, store.Put([]Body{last}))
 
 	options.FS = memory.CrashClone(vfs.CrashCloneCfg{})

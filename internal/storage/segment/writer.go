@@ -129,7 +129,7 @@ func (s *Store) writeRecords(records []record, byteCount int64) error {
 	active.entries = active.entries[:0]
 	for _, next := range records {
 		offset := uint32(start) + uint32(len(filled))
-		active.entries = append(active.entries, entry{next.Hash, location{active.identity.fileID, offset, uint32(len(next.Data))}})
+		active.entries = append(active.entries, entry{next.StorageID, location{active.identity.fileID, offset, uint32(len(next.Data))}})
 		filled = active.identity.appendRecord(filled, offset, next.Body)
 	}
 	clear(staging[len(filled):])
@@ -155,7 +155,7 @@ func (s *Store) writeRecords(records []record, byteCount int64) error {
 		if !records[entryIndex].relocated {
 			return true
 		}
-		_, found := s.index.getLocation(records[entryIndex].Hash)
+		_, found := s.index.getLocation(records[entryIndex].StorageID)
 		return found
 	})
 }

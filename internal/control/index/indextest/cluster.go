@@ -28,7 +28,7 @@ import (
 const (
 	masterKey    = "test master key"
 	writeTimeout = 30 * time.Second
-	witnessCount = 2
+	signerCount  = 2
 )
 
 // Cluster has one replica of each group on each node. The first group owns every key at the start.
@@ -42,7 +42,7 @@ type Cluster struct {
 
 	groupIDs     []uint32
 	stops        []func()
-	signers      [witnessCount]*receipt.Signer
+	signers      [signerCount]*receipt.Signer
 	requestCount atomic.Uint64
 	leaderIndex  atomic.Uint32
 }
@@ -55,7 +55,7 @@ func Start(t testing.TB, nodeCount uint32, groupIDs ...uint32) *Cluster {
 		Epoch: 1, Nodes: map[uint32]*wire.Node{}, Routes: []*wire.Route{{GroupId: groupIDs[0]}},
 		PlacementGroups: []*wire.PlacementGroup{{Prefix: 1, Members: []uint32{1, 2}}},
 	}
-	for id := uint32(1); id <= witnessCount; id++ {
+	for id := uint32(1); id <= signerCount; id++ {
 		first.Nodes[id] = &wire.Node{Id: id, Domain: fmt.Sprint(id)}
 		c.signers[id-1] = receipt.NewSigner(receipt.DeriveNodeKey([]byte(masterKey), id))
 	}
@@ -119,7 +119,7 @@ func (c *Cluster) NewPut(key, value []byte) *wire.Write {
 		DeadlineMs: time.Now().Add(writeTimeout).UnixMilli(), Hash: hash[:], Size: uint32(len(value)), Epoch: c.Maps.Get().Epoch,
 	}
 	for position, signer := range c.signers {
-		signature := signer.Sign(receipt.Claim{Hash: hash, Size: write.Size, Epoch: write.Epoch})
+		signature := signer.Sign(receipt.Claim{StorageID: hash.GetDefaultStorageID(), Size: write.Size, Epoch: write.Epoch})
 		write.Receipts = append(write.Receipts, &wire.Receipt{NodeId: uint32(position + 1), Signature: signature[:]})
 	}
 	return write

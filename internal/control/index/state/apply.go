@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -84,11 +83,11 @@ func (m *Machine) isExpiryIndexed(prefix byte, key []byte, expiryMs int64) bool 
 	return err == nil && closer.Close() == nil
 }
 
-// readReplaced is readPrevious for a key that gets a head with hash, or none. With an equal hash no reference is written and no
+// readReplaced is readPrevious for a key that gets the head next, or none. With the same body no reference is written and no
 // key deleted, which a damaged leader must not cause on the other replicas.
-func (m *Machine) readReplaced(entry *wire.IndexEntry, position int, key, hash []byte) (store.HeadSummary, error) {
+func (m *Machine) readReplaced(entry *wire.IndexEntry, position int, key []byte, next store.HeadSummary) (store.HeadSummary, error) {
 	return m.readPrevious(entry, position, key, func(copied store.HeadSummary) bool {
-		return !bytes.Equal(copied.Hash, hash)
+		return !copied.SharesBody(next)
 	})
 }
 
@@ -142,13 +141,13 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 // updateSecondaryIndexes never sets a key that exists, because release 77eb4b2 removes these keys by SingleDelete.
 // Pebble panics if a read fails while a compaction drops one. See journal/bugs/kb32-compaction-panic.md.
 func (m *Machine) updateSecondaryIndexes(key []byte, previous, next store.HeadSummary) {
-	if !bytes.Equal(previous.Hash, next.Hash) {
+	if !previous.SharesBody(next) {
 		if previous.Exists() {
-			m.keyBuffer = store.AppendReferenceKey(m.keyBuffer[:0], previous.Hash, key)
+			m.keyBuffer = store.AppendReferenceKey(m.keyBuffer[:0], previous.GetBodyRef().StorageID, key)
 			m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
 		}
 		if next.Exists() {
-			m.keyBuffer = binary.BigEndian.AppendUint32(store.AppendReferenceKey(m.keyBuffer[:0], next.Hash, key), next.Size)
+			m.keyBuffer = binary.BigEndian.AppendUint32(store.AppendReferenceKey(m.keyBuffer[:0], next.GetBodyRef().StorageID, key), next.Size)
 			keyLength := store.ReferenceKeyOffset + len(key)
 			m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer[:keyLength], m.keyBuffer[keyLength:])
 		}

@@ -3,7 +3,6 @@ package state
 import (
 	"slices"
 
-	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
@@ -138,7 +137,7 @@ func (m *Machine) checkCertification(put *wire.Put, check *wire.ReceiptCheck) wi
 	switch {
 	case check.IsMapBehind:
 		return wire.WriteStatus_WRITE_STATUS_MAP_BEHIND
-	case check.DomainCount < clustermap.MinDomainCount || put.ReceiptEpoch < m.next.EpochFloor:
+	case !put.GetBodyRef().GetRedundancy().IsDurable(int(check.DomainCount)) || put.ReceiptEpoch < m.next.EpochFloor:
 		return wire.WriteStatus_WRITE_STATUS_STALE_EPOCH
 	}
 	return accepted
@@ -152,7 +151,7 @@ func (m *Machine) readMutated(entry decodedEntry, c *command, position int, plan
 		planned.previous = store.ParseHeadSummary(planned.previousHead)
 		return err
 	}
-	planned.previous, err = m.readReplaced(entry.IndexEntry, position, planned.Key, planned.GetPut().GetBody().GetHash())
+	planned.previous, err = m.readReplaced(entry.IndexEntry, position, planned.Key, store.SummarizeBody(planned.GetPut()))
 	return err
 }
 

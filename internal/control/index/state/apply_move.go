@@ -187,7 +187,7 @@ func (m *Machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) e
 		if !keyspan.Contains(move.Span, key) {
 			continue
 		}
-		previous, err := m.readReplaced(entry, position, key, store.ParseHeadSummary(chunk.Heads[position]).Hash)
+		previous, err := m.readReplaced(entry, position, key, store.ParseHeadSummary(chunk.Heads[position]))
 		if err != nil {
 			return err
 		}

@@ -59,7 +59,7 @@ func (f *replayFixture) buildEntry(requestNumber int, write *wire.LoggedWrite) *
 }
 
 func (f *replayFixture) applyPut(requestNumber int, key []byte, hash body.Hash) {
-	head, err := (&wire.Head{Hash: hash[:], Size: 1, Metadata: []byte("[1]"), Witnesses: []uint32{1, 2}}).MarshalVT()
+	head, err := (&wire.Head{Hash: hash[:], Size: 1, Metadata: []byte("[1]"), ReceiptNodeIds: []uint32{1, 2}}).MarshalVT()
 	require.NoError(f.t, err)
 	f.applyEntry(f.buildEntry(requestNumber, &wire.LoggedWrite{Key: key, Head: head, DomainCount: 2}))
 }
@@ -70,8 +70,8 @@ func TestSalvageReportsRenewedUnreadableHeadAsLost(t *testing.T) {
 	f.unknown.AddKey(store.AppendHeadKey(nil, key))
 	// Both entries have the summary from before the first renewal, so the second renewal fails its condition.
 	condition := &wire.Condition{MatchVersions: []uint64{1}}
-	first := f.buildEntry(2, &wire.LoggedWrite{Key: key, IsRenewal: true, TtlMs: 1000, Condition: condition})
-	second := f.buildEntry(3, &wire.LoggedWrite{Key: key, IsRenewal: true, TtlMs: 2000, Condition: condition})
+	first := f.buildEntry(2, &wire.LoggedWrite{Key: key, IsExpiryUpdate: true, TtlMs: 1000, Condition: condition})
+	second := f.buildEntry(3, &wire.LoggedWrite{Key: key, IsExpiryUpdate: true, TtlMs: 2000, Condition: condition})
 	f.applyEntry(first)
 	f.applyEntry(second)
 	f.applyPut(4, wire.AppendIndexKey(nil, 1, []byte("later")), body.Hash{2})
@@ -85,7 +85,7 @@ func TestSearchByHashIgnoresStaleReference(t *testing.T) {
 	f, key := newReplayFixture(t), wire.AppendIndexKey(nil, 1, []byte("key"))
 	stale, current := body.Hash{1}, body.Hash{2}
 	f.applyPut(1, key, current)
-	require.NoError(t, f.next.store.DB.Set(store.AppendReferenceKey(nil, stale[:], key), make([]byte, 4), pebble.NoSync))
+	require.NoError(t, f.next.store.DB.Set(store.AppendReferenceKey(nil, stale.GetDefaultStorageID(), key), make([]byte, 4), pebble.NoSync))
 	for hash, isExpected := range map[body.Hash]bool{stale: false, current: true} {
 		require.NoError(t, f.ReadSnapshot(func(snapshot *Snapshot) error {
 			head, _, _, err := snapshot.FindLiveHead(&wire.ListKeysRequest{Hash: hash[:], End: []byte{0xff}}, clocks.Reading{})

@@ -18,12 +18,13 @@ const maxCandidateCount = 256
 // span, so its work does not depend on other tenants' keys. Without a match, only isExhaustive proves that no owned key
 // before nextStart is live.
 func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock clocks.Reading) (matchingHead, nextStart []byte, isExhaustive bool, err error) {
-	if _, err := body.HashFromBytes(request.Hash); err != nil {
+	hash, err := body.HashFromBytes(request.Hash)
+	if err != nil {
 		return nil, nil, false, rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
 	references := store.Bounds{
-		Lower: store.AppendReferenceKey(nil, request.Hash, request.Start),
-		Upper: store.AppendReferenceKey(nil, request.Hash, request.End),
+		Lower: store.AppendReferenceKey(nil, hash.GetDefaultStorageID(), request.Start),
+		Upper: store.AppendReferenceKey(nil, hash.GetDefaultStorageID(), request.End),
 	}
 	var candidates [][]byte
 	scanCount := 0

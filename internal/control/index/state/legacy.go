@@ -27,7 +27,7 @@ func (c *command) convertLoggedWrite(logged *wire.LoggedWrite, reservesVersions 
 		KeepUntilMs: logged.KeepUntilMs, IsCopy: logged.IsCopy, ContentId: logged.ContentId, IsClientRetry: logged.IsClientRetry,
 		IsFirstAttemptAnswered: logged.IsFirstAttemptAnswered, CanceledDeadlineMs: logged.CanceledDeadlineMs,
 		DeadlineMs: logged.DeadlineMs, DeadlineRoutesEpoch: logged.DeadlineRoutesEpoch, Condition: logged.Condition,
-		IsRenewal: logged.IsRenewal, TtlMs: logged.TtlMs, ExpiresAtMs: logged.ExpiresAtMs, Epoch: logged.Epoch,
+		IsExpiryUpdate: logged.IsExpiryUpdate, TtlMs: logged.TtlMs, ExpiresAtMs: logged.ExpiresAtMs, Epoch: logged.Epoch,
 		Hash: store.ParseHeadSummary(logged.Head).Hash,
 	})
 	c.legacy = legacyPut{
@@ -37,7 +37,7 @@ func (c *command) convertLoggedWrite(logged *wire.LoggedWrite, reservesVersions 
 	}
 	c.isDamaged, c.receiptChecks = false, c.legacy.receiptChecks[:]
 	switch {
-	case len(logged.Head) == 0 && !logged.IsRenewal:
+	case len(logged.Head) == 0 && !logged.IsExpiryUpdate:
 		c.versionRule = versionNever
 	case reservesVersions:
 		c.versionRule = versionAlways
@@ -57,12 +57,12 @@ func ConvertToLoggedWrite(command *wire.Command, logged *wire.LoggedCommand) *wi
 		Key: write.Key, RequestId: write.RequestId, Fingerprint: write.Fingerprint, RetentionMs: write.RetentionMs,
 		KeepUntilMs: write.KeepUntilMs, IsCopy: write.IsCopy, ContentId: write.ContentId, IsClientRetry: write.IsClientRetry,
 		IsFirstAttemptAnswered: write.IsFirstAttemptAnswered, CanceledDeadlineMs: write.CanceledDeadlineMs,
-		Condition: write.Condition, IsRenewal: write.IsRenewal, TtlMs: write.TtlMs, ExpiresAtMs: write.ExpiresAtMs, Epoch: write.Epoch,
+		Condition: write.Condition, IsExpiryUpdate: write.IsExpiryUpdate, TtlMs: write.TtlMs, ExpiresAtMs: write.ExpiresAtMs, Epoch: write.Epoch,
 	}
 	if !logged.IsDeadlineForeign {
 		converted.DeadlineMs, converted.DeadlineRoutesEpoch = write.DeadlineMs, write.DeadlineRoutesEpoch
 	}
-	if write.IsRenewal {
+	if write.IsExpiryUpdate {
 		converted.Condition = cmp.Or(write.Condition, &wire.Condition{MustExist: true})
 	}
 	if len(write.Hash) > 0 {

@@ -11,7 +11,7 @@ import (
 
 // Sizes and limits of reference scans.
 const (
-	ReferenceSize = body.HashSize + 4
+	ReferenceSize = body.StorageIDSize + 4
 	// A reply ends with the prefix that reaches this size.
 	MaxReferenceBytes = 4 << 20
 	MaxFoundKeyCount  = 10_000
@@ -25,50 +25,50 @@ func EstimateReplyBytes(keyCount uint64, prefix body.Prefix, prefixCount int) ui
 	return min(listBytes*uint64(prefixCount), MaxReferenceBytes+listBytes)
 }
 
-// AppendReferences appends each hash with prefix that an owned key refers to, once. Its work is bounded by
-// the number of hashes, however many keys share one.
+// AppendReferences appends each storage id with prefix that an owned key refers to, once. Its work is bounded by
+// the number of ids, however many keys share one.
 func (s *Snapshot) AppendReferences(references []byte, prefix body.Prefix) ([]byte, error) {
 	keys, iterator := store.GetReferenceBounds(prefix), s.Iterator
 	iterator.SetBounds(keys.Lower, keys.Upper)
 	skippedCount := 0
 	for ok := iterator.First(); ok; s.Work.CountStep() {
-		hash, key := iterator.Key()[1:store.ReferenceKeyOffset], iterator.Key()[store.ReferenceKeyOffset:]
-		isListed := len(references) > 0 && bytes.HasPrefix(references[len(references)-ReferenceSize:], hash)
+		id, key := body.StorageID(iterator.Key()[1:]), iterator.Key()[store.ReferenceKeyOffset:]
+		isListed := len(references) > 0 && bytes.HasPrefix(references[len(references)-ReferenceSize:], id[:])
 		skippedCount++
 		if !isListed && s.Owns(key) {
 			size, err := iterator.ValueAndErr()
 			if err != nil {
 				return nil, err
 			}
-			references, skippedCount = append(append(references, hash...), size...), 0
+			references, skippedCount = append(append(references, id[:]...), size...), 0
 		}
 		if skippedCount < maxSkippedSteps {
 			ok = iterator.Next()
 		} else {
-			ok, skippedCount = iterator.SeekGE(s.findNextReference(hash, key, isListed)), 0
+			ok, skippedCount = iterator.SeekGE(s.findNextReference(id, key, isListed)), 0
 		}
 	}
 	return references, iterator.Error()
 }
 
-// findNextReference returns a database key below which no reference after that of hash and key adds to the list.
-func (s *Snapshot) findNextReference(hash, key []byte, isListed bool) []byte {
+// findNextReference returns a database key below which no reference after that of id and key adds to the list.
+func (s *Snapshot) findNextReference(id body.StorageID, key []byte, isListed bool) []byte {
 	if span := s.GetOwnedSpans().FindAfter(key); span != nil && !isListed {
-		return store.AppendReferenceKey(nil, hash, span.Start)
+		return store.AppendReferenceKey(nil, id, span.Start)
 	}
-	return store.AppendReferenceKey(nil, hash, store.KeyAfterAll)
+	return store.AppendReferenceKey(nil, id, store.KeyAfterAll)
 }
 
-// FindKeys adds the owned keys that refer to hash, also during a suspension, until response has limit keys.
-func (s *Snapshot) FindKeys(hash []byte, limit int, response *wire.FindKeysResponse) error {
-	keys := store.Bounds{Lower: store.AppendReferenceKey(nil, hash, nil), Upper: []byte{store.ReferencePrefix + 1}}
+// FindKeys adds the owned keys that refer to id, also during a suspension, until response has limit keys.
+func (s *Snapshot) FindKeys(id body.StorageID, limit int, response *wire.FindKeysResponse) error {
+	keys := store.Bounds{Lower: store.AppendReferenceKey(nil, id, nil), Upper: []byte{store.ReferencePrefix + 1}}
 	return s.scan(keys, func(databaseKey, _ []byte) bool {
-		key, hasHash := bytes.CutPrefix(databaseKey, keys.Lower)
-		if !hasHash || len(response.Keys) >= limit {
+		key, hasID := bytes.CutPrefix(databaseKey, keys.Lower)
+		if !hasID || len(response.Keys) >= limit {
 			return false
 		}
 		if keyspan.Set(s.Ownership.Spans).Find(key) != nil {
-			response.Keys, response.Hashes = append(response.Keys, bytes.Clone(key)), append(response.Hashes, hash)
+			response.Keys, response.StorageIds = append(response.Keys, bytes.Clone(key)), append(response.StorageIds, id[:])
 		}
 		return true
 	})

@@ -40,8 +40,8 @@ type Salvager struct {
 	// tenant table, for which hasUsage says the same.
 	isComplete, hasUsage bool
 	reportLostKey        func(indexKey, hash []byte)
-	// renewedSummaries has the current summaries of the unknown heads that were renewed since Restore.
-	renewedSummaries map[string][]byte
+	// updatedSummaries has the current summaries of the unknown heads whose expiry was updated since Restore.
+	updatedSummaries map[string][]byte
 }
 
 // NewSalvager returns a Salvager that passes each lost key that it can name to reportLostKey. hash is the last one
@@ -63,7 +63,7 @@ func (s *Salvager) LoadState(database *pebble.DB, unknown *salvage.UnknownKeys) 
 		}
 		// Only the last journal record has the current counters.
 		earlierRecords := &wire.Span{Start: journalSpan.Start, End: store.AppendNumberedKey(nil, store.JournalPrefix, s.next.AppliedIndex)}
-		s.hasUsage, s.renewedSummaries = !hasJournalGap, map[string][]byte{}
+		s.hasUsage, s.updatedSummaries = !hasJournalGap, map[string][]byte{}
 		s.isComplete = !unknown.Contains([]byte{store.OwnershipPrefix}) &&
 			!slices.ContainsFunc(counterSpans.Remove(earlierRecords), unknown.GetSpans().Overlaps)
 	}
@@ -84,9 +84,9 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 		if _, err := s.Apply(batch, logged); err != nil {
 			return err
 		}
-		renewedKeys := s.recordRenewedSummaries(entry)
+		updatedKeys := s.recordUpdatedSummaries(entry)
 		err := s.Commit(commitBatch)
-		for _, key := range renewedKeys {
+		for _, key := range updatedKeys {
 			s.invalidateHead(key)
 		}
 		if !s.hasUsage {
@@ -116,13 +116,13 @@ func (s *Salvager) InvalidateDerived() {
 	}
 }
 
-// recordRenewedSummaries returns the keys that entry renewed from a summary. Their heads stay unknown, because they
+// recordUpdatedSummaries returns the keys whose expiry entry updated from a summary. Their heads stay unknown, because they
 // lack the content type, the metadata and the witnesses.
-func (s *Salvager) recordRenewedSummaries(entry decodedEntry) (keys [][]byte) {
+func (s *Salvager) recordUpdatedSummaries(entry decodedEntry) (keys [][]byte) {
 	for mutation := range entry.iterateMutations {
 		head := s.pendingHeads[string(mutation.Key)]
 		if mutation.GetExpiryUpdate() != nil && len(head) > 0 && len(head) == store.ParseHeadSummary(head).Length {
-			s.renewedSummaries[string(mutation.Key)], keys = slices.Clone(head), append(keys, mutation.Key)
+			s.updatedSummaries[string(mutation.Key)], keys = slices.Clone(head), append(keys, mutation.Key)
 		}
 	}
 	return keys
@@ -136,14 +136,14 @@ func (s *Salvager) invalidateJournal() {
 	s.unknown.AddKey(store.AppendNumberedKey(nil, store.JournalPrefix, s.next.AppliedIndex))
 }
 
-// supplyPreviousHeads substitutes the leader's copies for the unknown heads that entry reads. Only a renewal can
+// supplyPreviousHeads substitutes the leader's copies for the unknown heads that entry reads. Only an expiry update can
 // have changed such a head since Restore, or it would be known.
 func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (hasAll bool) {
 	for position, key := range keys {
 		if key == nil || !s.unknown.Contains(store.AppendHeadKey(nil, key)) {
 			continue
 		}
-		if summary, isRenewed := s.renewedSummaries[string(key)]; isRenewed {
+		if summary, isUpdated := s.updatedSummaries[string(key)]; isUpdated {
 			s.pendingHeads[string(key)] = summary
 			continue
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -109,7 +110,7 @@ func AppendHeadContent(destination, key []byte, put *wire.Put, receiptNodeIDs []
 	// attribute_bytes belongs to the summary, so it precedes the fields with lower numbers.
 	attributeBytes := len(key) - wire.TenantIDSize + len(put.ContentType) + len(put.Metadata)
 	destination = binary.AppendUvarint(append(destination, attributeBytesTag), uint64(attributeBytes))
-	head := wire.Head{Hash: put.Body.Hash, Size: put.Body.Size, ContentType: put.ContentType, Metadata: put.Metadata, Witnesses: receiptNodeIDs}
+	head := wire.Head{Hash: put.Body.Hash, Size: put.Body.Size, ContentType: put.ContentType, Metadata: put.Metadata, ReceiptNodeIds: receiptNodeIDs}
 	size := head.SizeVT()
 	destination = slices.Grow(destination, size)[:len(destination)+size]
 	_, _ = head.MarshalToSizedBufferVT(destination) // It cannot fail for this schema.
@@ -122,6 +123,15 @@ func GetHeadContent(head []byte) []byte {
 	_, rest = consumeExpiry(rest)
 	return rest
 }
+
+// GetBodyRef requires that the head exists.
+func (i HeadSummary) GetBodyRef() body.Ref { return body.NewRef(body.Hash(i.Hash), i.Size) }
+
+// SharesBody reports whether both heads have one storage id, or both are absent.
+func (i HeadSummary) SharesBody(other HeadSummary) bool { return bytes.Equal(i.Hash, other.Hash) }
+
+// SummarizeBody returns what SharesBody needs of the head that put creates. It takes nil for a delete.
+func SummarizeBody(put *wire.Put) HeadSummary { return HeadSummary{Hash: put.GetBody().GetHash()} }
 
 // Exists is false for an absent key.
 func (i HeadSummary) Exists() bool { return i.Version != 0 }

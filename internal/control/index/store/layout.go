@@ -14,7 +14,7 @@ const (
 	OwnershipPrefix byte = iota + 1 // wire.Ownership
 	JournalPrefix                   // log index: counters and changed tenant rows
 	HeadPrefix                      // index key: encoded wire.Head
-	ReferencePrefix                 // hash, index key: body size
+	ReferencePrefix                 // storage id, index key: body size
 	ExpiryPrefix                    // expires_at_ms, index key: nothing
 	ResultPrefix                    // result bucket, log index: packed results
 	ChangePrefix                    // log index, position: packed result and index key
@@ -33,7 +33,7 @@ const (
 	MinKeySize = wire.TenantIDSize + 1
 	MaxKeySize = wire.TenantIDSize + 1024
 
-	ReferenceKeyOffset = 1 + body.HashSize
+	ReferenceKeyOffset = 1 + body.StorageIDSize
 	ExpiryKeyOffset    = 1 + 8
 )
 
@@ -54,14 +54,14 @@ func GetHeadBounds(span *wire.Span) Bounds {
 	return Bounds{AppendHeadKey(nil, span.Start), AppendHeadKey(nil, span.End)}
 }
 
-// GetReferenceBounds covers the references to the hashes with prefix.
+// GetReferenceBounds covers the references to the storage ids with prefix.
 func GetReferenceBounds(prefix body.Prefix) Bounds {
-	first := prefix.FirstHash()
-	references := Bounds{AppendReferenceKey(nil, first[:], nil), []byte{ReferencePrefix + 1}}
+	first := prefix.GetFirstID()
+	references := Bounds{AppendReferenceKey(nil, first, nil), []byte{ReferencePrefix + 1}}
 	prefix.Value++
 	if prefix.Value < 1<<prefix.Length {
-		next := prefix.FirstHash()
-		references.Upper = AppendReferenceKey(nil, next[:], nil)
+		next := prefix.GetFirstID()
+		references.Upper = AppendReferenceKey(nil, next, nil)
 	}
 	return references
 }
@@ -71,9 +71,9 @@ func AppendHeadKey(destination, key []byte) []byte {
 	return append(append(destination, HeadPrefix), key...)
 }
 
-// AppendReferenceKey appends the database key of the reference from key to hash.
-func AppendReferenceKey(destination, hash, key []byte) []byte {
-	return append(append(append(destination, ReferencePrefix), hash...), key...)
+// AppendReferenceKey appends the database key of the reference from key to a body.
+func AppendReferenceKey(destination []byte, id body.StorageID, key []byte) []byte {
+	return append(append(append(destination, ReferencePrefix), id[:]...), key...)
 }
 
 // AppendExpiryKey appends a database key of one of the two expiry indexes.

@@ -30,7 +30,7 @@ func (e *SecondaryEncoder) ListRecords(key []byte, head HeadSummary) iter.Seq2[[
 			e.buffer = AppendExpiryKey(e.buffer[:0], prefix, expiryMs, key)
 			return expiryMs == 0 || yield(e.buffer, nil)
 		}
-		e.buffer = binary.BigEndian.AppendUint32(AppendReferenceKey(e.buffer[:0], head.Hash, key), head.Size)
+		e.buffer = binary.BigEndian.AppendUint32(AppendReferenceKey(e.buffer[:0], head.GetBodyRef().StorageID, key), head.Size)
 		keyLength := ReferenceKeyOffset + len(key)
 		_ = yield(e.buffer[:keyLength], e.buffer[keyLength:]) && yieldExpiry(ExpiryPrefix, head.ExpiresAtMs) &&
 			yieldExpiry(ElapsedExpiryPrefix, head.ElapsedExpiryMs)
