@@ -65,6 +65,9 @@ func (g *group) buildCommitResponse(outcomes []state.Outcome) *wire.CommitRespon
 		result.Status, result.Version, result.ExpiresAtMs = executed.Status, executed.Version, executed.ExpiresAtMs
 		response.Results[index] = result
 		g.service.metrics.writes[executed.Status].Inc()
+		if executed.Status == wire.WriteStatus_WRITE_STATUS_CHECKSUM_MISMATCH {
+			g.service.options.Logger.Error("a command changed between its receipt and its proposal; check this node's memory", "group_id", g.id)
+		}
 	}
 	return response
 }

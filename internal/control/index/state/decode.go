@@ -52,21 +52,23 @@ const (
 type entryDecoder struct {
 	logged   []*wire.LoggedCommand
 	writes   []*wire.LoggedWrite
+	heads    [][]byte
 	commands []command
 }
 
-// decodeEntry fails on anything that a later release has added. The entry refers to data, and its commands are valid
-// until the next call.
+// decodeEntry fails on anything that a later release has added. The entry refers to data, and its commands and
+// previous heads are valid until the next call.
 func (d *entryDecoder) decodeEntry(data []byte) (decodedEntry, error) {
+	clear(d.heads)
 	for _, logged := range d.logged {
 		logged.ResetVT()
 	}
 	for _, write := range d.writes {
 		*write = wire.LoggedWrite{}
 	}
-	entry := decodedEntry{IndexEntry: &wire.IndexEntry{Commands: d.logged[:0], Writes: d.writes[:0]}}
+	entry := decodedEntry{IndexEntry: &wire.IndexEntry{Commands: d.logged[:0], Writes: d.writes[:0], PreviousHeads: d.heads[:0]}}
 	err := entry.UnmarshalVTUnsafe(data)
-	d.logged, d.writes = entry.Commands, entry.Writes
+	d.logged, d.writes, d.heads = entry.Commands, entry.Writes, entry.PreviousHeads
 	if err != nil {
 		return entry, err
 	}

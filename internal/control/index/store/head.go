@@ -3,7 +3,8 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clocks"
@@ -17,7 +18,10 @@ const (
 	versionTag        = 1 << 3
 	hashTag           = 2<<3 | 2
 	sizeTag           = 3 << 3
+	contentTypeTag    = 4<<3 | 2
+	metadataTag       = 5<<3 | 2
 	expiresAtTag      = 6 << 3
+	receiptNodeIDsTag = 7<<3 | 2
 	elapsedExpiryTag  = 8 << 3
 	attributeBytesTag = 9 << 3
 	earliestExpiryTag = 14 << 3
@@ -110,10 +114,21 @@ func AppendHeadContent(destination, key []byte, put *wire.Put, receiptNodeIDs []
 	// attribute_bytes belongs to the summary, so it precedes the fields with lower numbers.
 	attributeBytes := len(key) - wire.TenantIDSize + len(put.ContentType) + len(put.Metadata)
 	destination = binary.AppendUvarint(append(destination, attributeBytesTag), uint64(attributeBytes))
-	head := wire.Head{Hash: put.Body.Hash, Size: put.Body.Size, ContentType: put.ContentType, Metadata: put.Metadata, ReceiptNodeIds: receiptNodeIDs}
-	size := head.SizeVT()
-	destination = slices.Grow(destination, size)[:len(destination)+size]
-	_, _ = head.MarshalToSizedBufferVT(destination) // It cannot fail for this schema.
+	destination = append(append(destination, hashTag, body.HashSize), put.Body.Hash...)
+	destination = appendVarintField(destination, sizeTag, uint64(put.Body.Size))
+	if put.ContentType != "" {
+		destination = protowire.AppendString(append(destination, contentTypeTag), put.ContentType)
+	}
+	if len(put.Metadata) > 0 {
+		destination = protowire.AppendBytes(append(destination, metadataTag), put.Metadata)
+	}
+	packed := make([]byte, 0, body.MaxMemberCount*binary.MaxVarintLen32)
+	for _, nodeID := range receiptNodeIDs {
+		packed = binary.AppendUvarint(packed, uint64(nodeID))
+	}
+	if len(packed) > 0 {
+		destination = protowire.AppendBytes(append(destination, receiptNodeIDsTag), packed)
+	}
 	return destination
 }
 

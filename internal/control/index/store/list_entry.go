@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	contentTypeTag = 4<<3 | 2
-	metadataTag    = 5<<3 | 2
 	// No write has larger attributes, and a wire.ListEntry has room for these.
 	maxListedBytes      = 32 << 10
 	uncertainExpirySize = 16
