@@ -91,10 +91,10 @@ func (g *Gateway) GetNodeDiagnostics(ctx context.Context, name, target string) (
 	if name == "" || name == g.Identity.Name {
 		return g.GetDiagnostics(ctx, target)
 	}
-	current := g.Maps.Get()
-	for _, node := range current.Nodes {
+	clusterMap := g.Maps.Get()
+	for _, node := range clusterMap.Nodes {
 		if node.Name == name && node.Role != wire.Role_ROLE_GATEWAY {
-			return wire.GetDiagnostics.Call(ctx, g.Client, current.GetTarget(node.Id), &wire.DiagnosticsRequest{Target: target})
+			return wire.GetDiagnostics.Call(ctx, g.Client, clusterMap.GetTarget(node.Id), &wire.DiagnosticsRequest{Target: target})
 		}
 	}
 	return nil, apierror.Errorf(apierror.KindNotFound, "node_not_found", "node %q is not a control or storage node of this cluster", name)

@@ -1,6 +1,6 @@
 // Package admission divides a gateway among its tenants, and limits none of them while there is spare capacity.
 // Requests in progress and memory are held, so each is a fairshare.Pool. CPU time and bandwidth are consumed, so they
-// pass a fair queue whose rate follows the congestion. See journal/tenant-isolation.md.
+// pass a fair queue whose rate follows the congestion.
 package admission
 
 import (

@@ -1,7 +1,7 @@
 package admission
 
 // Cost is the load that work puts on the store, in gets of a small value. The weights come from how much
-// each kind of work delays other tenants. See journal/tenant-isolation.md.
+// each kind of work delays other tenants.
 type Cost int
 
 // The costs of requests, apart from their values and listed keys.

@@ -8,7 +8,7 @@ import (
 )
 
 // missHistory keeps bodies that are read once out of a full cache, where each would cost an allocation and
-// a copy. It forgets a body whose slot another one takes. See journal/large-values.md.
+// a copy. It forgets a body whose slot another one takes.
 type missHistory struct {
 	// missedKiB is the total size of all misses, and wraps around.
 	missedKiB atomic.Uint32

@@ -31,80 +31,80 @@ var monitoringPaths = []string{"/metrics", "/v1/admin/status", scrapeTargetsPath
 
 // checkDelegatedDeclaration accepts the authority's signature in place of a confirmed token. The replica that checks the
 // token has not rejoined, and may lack its revocation.
-func (s *server) checkDelegatedDeclaration(ctx *httpserver.Exchange, operation *gateway.Operation, content []byte) error {
+func (s *server) checkDelegatedDeclaration(exchange *httpserver.Exchange, operation *gateway.Operation, content []byte) error {
 	var request admin.DeclareLostRequest
 	if json.Unmarshal(content, &request) == nil &&
-		s.gateway.Credentials.VerifyLossDeclaration(string(httpio.GetBearerToken(ctx)), request.Nodes, request.Signature) {
+		s.gateway.Credentials.VerifyLossDeclaration(string(httpio.GetBearerToken(exchange)), request.Nodes, request.Signature) {
 		return nil
 	}
-	return authenticateAdmin(ctx, operation)
+	return authenticateAdmin(exchange, operation)
 }
 
 // authenticateAdmin also accepts a monitoring token on the paths that it opens.
-func authenticateAdmin(ctx *httpserver.Exchange, operation *gateway.Operation) error {
-	grant, err := operation.AuthenticateOperator(httpio.GetBearerToken(ctx))
-	if err != nil || grant.IsMonitoring() && slices.Contains(monitoringPaths, string(ctx.Target.Path)) {
+func authenticateAdmin(exchange *httpserver.Exchange, operation *gateway.Operation) error {
+	grant, err := operation.AuthenticateOperator(httpio.GetBearerToken(exchange))
+	if err != nil || grant.IsMonitoring() && slices.Contains(monitoringPaths, string(exchange.Target.Path)) {
 		return err
 	}
 	return tenants.CheckAdmin(grant)
 }
 
-func (s *server) serveAdmin(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
+func (s *server) serveAdmin(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
 	maxBodyBytes := maxAdminBodyBytes
-	isDelegated := string(path) == "/v1/admin/groups/declare-lost" && operation.CanDelegateAuthentication(httpio.GetBearerToken(ctx))
+	isDelegated := string(path) == "/v1/admin/groups/declare-lost" && operation.CanDelegateAuthentication(httpio.GetBearerToken(exchange))
 	if isDelegated {
 		maxBodyBytes = maxDelegatedBodyBytes
-	} else if err := authenticateAdmin(ctx, operation); err != nil {
+	} else if err := authenticateAdmin(exchange, operation); err != nil {
 		return err
 	}
 	switch string(path) {
 	case "/v1/admin/locate":
-		return serveLocate(ctx, operation)
+		return serveLocate(exchange, operation)
 	case scrapeTargetsPath:
-		return s.serveScrapeTargets(ctx)
+		return s.serveScrapeTargets(exchange)
 	}
-	if _, err := getForwardedInput(string(ctx.Method()), string(path)).CheckRequest(ctx); err != nil {
+	if _, err := getForwardedInput(string(exchange.Method()), string(path)).CheckRequest(exchange); err != nil {
 		return err
 	}
-	content, err := httpio.ReadBody(ctx, maxBodyBytes)
+	content, err := httpio.ReadBody(exchange, maxBodyBytes)
 	if err == nil && isDelegated {
-		err = s.checkDelegatedDeclaration(ctx, operation, content)
+		err = s.checkDelegatedDeclaration(exchange, operation, content)
 	}
 	if err != nil {
 		return err
 	}
-	response, err := callAdmin(ctx, operation, &wire.AdminRequest{
-		Method: string(ctx.Method()), Target: string(ctx.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(ctx)),
+	response, err := callAdmin(exchange, operation, &wire.AdminRequest{
+		Method: string(exchange.Method()), Target: string(exchange.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(exchange)),
 	})
 	if err != nil {
 		return err
 	}
-	httpio.SetFailureStatus(ctx, int(response.Status))
+	httpio.SetFailureStatus(exchange, int(response.Status))
 	if len(response.AllowedMethods) > 0 {
-		ctx.Response.Header.Set("Allow", strings.Join(response.AllowedMethods, ", "))
+		exchange.Response.Header.Set("Allow", strings.Join(response.AllowedMethods, ", "))
 	}
 	var document struct{ Error apierror.Error }
 	if response.Status >= http.StatusBadRequest && json.Unmarshal(response.Body, &document) == nil {
-		ctx.Response.Header.Set(errorCodeHeader, document.Error.Code)
+		exchange.Response.Header.Set(errorCodeHeader, document.Error.Code)
 	}
-	ctx.Response.SetBodyRaw(response.Body)
+	exchange.Response.SetBodyRaw(response.Body)
 	return nil
 }
 
-func callAdmin(ctx *httpserver.Exchange, operation *gateway.Operation, request *wire.AdminRequest) (response *wire.AdminResponse, err error) {
-	if !ctx.IsPost() || len(ctx.Request.Header.Peek(progress.Header)) == 0 {
+func callAdmin(exchange *httpserver.Exchange, operation *gateway.Operation, request *wire.AdminRequest) (response *wire.AdminResponse, err error) {
+	if !exchange.IsPost() || len(exchange.Request.Header.Peek(progress.Header)) == 0 {
 		return operation.CallAdmin(request)
 	}
-	ctx.RunWithProgress(func() { response, err = operation.CallAdmin(request) })
+	exchange.RunWithProgress(func() { response, err = operation.CallAdmin(request) })
 	return response, err
 }
 
-func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {
+func serveLocate(exchange *httpserver.Exchange, operation *gateway.Operation) error {
 	// This route reads a key, so an operator's token needs the same confirmation as a tenant's.
-	if _, err := operation.Authenticate(httpio.GetBearerToken(ctx)); err != nil {
+	if _, err := operation.Authenticate(httpio.GetBearerToken(exchange)); err != nil {
 		return err
 	}
-	query, err := locateRoute.CheckRequest(ctx)
+	query, err := locateRoute.CheckRequest(exchange)
 	if err != nil {
 		return err
 	}
@@ -127,27 +127,27 @@ func serveLocate(ctx *httpserver.Exchange, operation *gateway.Operation) error {
 	for _, holder := range holders.Verified {
 		location.Copies = append(location.Copies, admin.Copy{Node: holder.Name, Domain: holder.Domain})
 	}
-	return httpio.WriteJSON(ctx, http.StatusOK, location)
+	return httpio.WriteJSON(exchange, http.StatusOK, location)
 }
 
 // serveDiagnostics serves the metrics and profiles of this gateway, or of the node that ?node= names.
-func (s *server) serveDiagnostics(ctx *httpserver.Exchange, operation *gateway.Operation, route httpio.Route) error {
-	if err := authenticateAdmin(ctx, operation); err != nil {
+func (s *server) serveDiagnostics(exchange *httpserver.Exchange, operation *gateway.Operation, route httpio.Route) error {
+	if err := authenticateAdmin(exchange, operation); err != nil {
 		return err
 	}
-	query, err := route.CheckRequest(ctx)
+	query, err := route.CheckRequest(exchange)
 	if err != nil {
 		return err
 	}
-	ctx.Task.Detach()
+	exchange.Task.Detach()
 	callCtx, cancel := context.WithTimeout(context.Background(), diagnosticsTimeout)
 	defer cancel()
-	response, err := s.gateway.GetNodeDiagnostics(callCtx, query.Get("node"), string(ctx.RequestURI()))
+	response, err := s.gateway.GetNodeDiagnostics(callCtx, query.Get("node"), string(exchange.RequestURI()))
 	if err != nil {
 		return err
 	}
-	ctx.SetStatusCode(int(response.Status))
-	ctx.SetContentType(response.ContentType)
-	ctx.Response.SetBodyRaw(response.Body)
+	exchange.SetStatusCode(int(response.Status))
+	exchange.SetContentType(response.ContentType)
+	exchange.Response.SetBodyRaw(response.Body)
 	return nil
 }

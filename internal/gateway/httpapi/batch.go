@@ -14,29 +14,29 @@ var errValueNotBatched = apierror.Errorf(apierror.KindNotBatchable, "value_not_b
 	"the value exceeds the %d bytes that a batch carries; get it with a request of its own", batch.MaxValueBytes)
 
 // serveBatch only receives the frames. The server then passes each of them to ServeRequest.
-func serveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) {
-	frames, err := receiveBatch(ctx, operation)
+func serveBatch(exchange *httpserver.Exchange, operation *gateway.Operation) {
+	frames, err := receiveBatch(exchange, operation)
 	var grant clustermap.Grant
 	if err == nil { // The token may have been revoked during a slow upload.
-		grant, err = authenticateTenant(ctx, operation)
+		grant, err = authenticateTenant(exchange, operation)
 	}
 	if err != nil {
-		writeError(ctx, err)
-		httpio.RecordOutcome(ctx, operation, inflight.KindWrite, err)
+		writeError(exchange, err)
+		httpio.RecordOutcome(exchange, operation, inflight.KindWrite, err)
 		return
 	}
-	ctx.SetBatch(frames, operation.ShareGrant(grant))
+	exchange.SetBatch(frames, operation.ShareGrant(grant))
 }
 
-func receiveBatch(ctx *httpserver.Exchange, operation *gateway.Operation) ([]batch.Frame, error) {
-	grant, err := authenticateTenant(ctx, operation)
+func receiveBatch(exchange *httpserver.Exchange, operation *gateway.Operation) ([]batch.Frame, error) {
+	grant, err := authenticateTenant(exchange, operation)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := batchRoute.CheckRequest(ctx); err != nil {
+	if _, err := batchRoute.CheckRequest(exchange); err != nil {
 		return nil, err
 	}
-	ctx.SetTenantID(grant.Tenant.ID)
-	source, size := ctx.GetBody()
+	exchange.SetTenantID(grant.Tenant.ID)
+	source, size := exchange.GetBody()
 	return operation.ReceiveBatch(grant.Tenant, source, size)
 }

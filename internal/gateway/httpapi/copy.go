@@ -19,27 +19,27 @@ import (
 )
 
 // serveWriteWithoutValue serves a copy (POST) or the update of an expiry (PATCH).
-func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte, query url.Values) error {
+func serveWriteWithoutValue(exchange *httpserver.Exchange, operation *gateway.Operation, key []byte, query url.Values) error {
 	writer, err := operation.OpenWriter(inflight.ActionWrite)
 	if err != nil {
 		return err
 	}
-	attributes, attributesErr := parseAttributes(&ctx.Request.Header, query)
-	options, err := parseWriteOptions(&ctx.Request.Header)
+	attributes, attributesErr := parseAttributes(&exchange.Request.Header, query)
+	options, err := parseWriteOptions(&exchange.Request.Header)
 	if err := cmp.Or(attributesErr, err); err != nil {
 		return err
 	}
 	var source writepath.CopySource
-	if ctx.IsPost() {
+	if exchange.IsPost() {
 		if source, err = parseCopySource(query); err != nil {
 			return err
 		}
 	}
-	if attributes.ContentType, err = selectContentType(ctx, attributes.ContentType); err != nil {
+	if attributes.ContentType, err = selectContentType(exchange, attributes.ContentType); err != nil {
 		return err
 	}
 	var result *wire.WriteResult
-	if ctx.IsPost() {
+	if exchange.IsPost() {
 		result, err = writer.Copy(key, source, attributes, options)
 	} else {
 		result, err = writer.UpdateExpiry(key, attributes, options)
@@ -52,27 +52,27 @@ func serveWriteWithoutValue(ctx *httpserver.Exchange, operation *gateway.Operati
 	if result.ExpiresAtMs != 0 {
 		content["expires_at"] = limits.ConvertExpiry(result.ExpiresAtMs)
 	}
-	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(nil, result.Version))
-	return httpio.WriteJSON(ctx, http.StatusOK, content)
+	exchange.Response.Header.SetCanonical([]byte("ETag"), appendETag(nil, result.Version))
+	return httpio.WriteJSON(exchange, http.StatusOK, content)
 }
 
 // checkPostIsCopy explains the usual mistake of sending a value with POST.
-func checkPostIsCopy(ctx *httpserver.Exchange) error {
-	if query, _ := url.ParseQuery(string(ctx.Target.Query)); query.Has("from_key") || query.Has("from_hash") {
+func checkPostIsCopy(exchange *httpserver.Exchange) error {
+	if query, _ := url.ParseQuery(string(exchange.Target.Query)); query.Has("from_key") || query.Has("from_hash") {
 		return nil
 	}
-	ctx.Response.Header.Set("Allow", "GET, HEAD, PUT, POST, PATCH, DELETE")
+	exchange.Response.Header.Set("Allow", "GET, HEAD, PUT, POST, PATCH, DELETE")
 	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
 }
 
 // selectContentType drops a type that an HTTP library has added for the empty body, as curl -d does for a form.
 // The client libraries add none, and always send a deadline.
-func selectContentType(ctx *httpserver.Exchange, contentType string) (string, error) {
+func selectContentType(exchange *httpserver.Exchange, contentType string) (string, error) {
 	const fetchDefaultType = "text/plain;charset=UTF-8"
 	mediaType, _, _ := mime.ParseMediaType(contentType)
 	isForm := mediaType == "application/x-www-form-urlencoded"
 	switch {
-	case ctx.IsPost() && (!isForm || len(ctx.Request.Header.Peek(httpio.DeadlineHeader)) > 0):
+	case exchange.IsPost() && (!isForm || len(exchange.Request.Header.Peek(httpio.DeadlineHeader)) > 0):
 		return contentType, nil
 	case contentType == "" || isForm || mediaType == httpio.JSONContentType || contentType == fetchDefaultType:
 		return "", nil

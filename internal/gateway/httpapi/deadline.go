@@ -22,9 +22,9 @@ func isDeadlineRequested(headers *fasthttp.RequestHeader) bool {
 }
 
 // issueDeadline adds a new deadline to the response, if the request asks for one or failed for lack of one.
-func (r *tenantRequest) issueDeadline(ctx *httpserver.Exchange, err error) {
+func (r *tenantRequest) issueDeadline(exchange *httpserver.Exchange, err error) {
 	isRefused := errors.Is(err, writepath.ErrDeadlineRequired) || errors.Is(err, writepath.ErrDeadlineExpired)
 	if isRefused || r.isDeadlineRequested {
-		ctx.Response.Header.SetBytesV(httpio.DeadlineHeader, r.operation.IssueDeadline())
+		exchange.Response.Header.SetBytesV(httpio.DeadlineHeader, r.operation.IssueDeadline())
 	}
 }

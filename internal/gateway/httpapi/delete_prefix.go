@@ -16,7 +16,7 @@ import (
 // maxDeleteBodyBytes allows for a page of keys that consist of \u escapes.
 const maxDeleteBodyBytes = limits.MaxListLimit * (6*limits.MaxKeySize + 64)
 
-func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
+func serveDeletePrefix(exchange *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
 	writer, err := operation.OpenWriter(inflight.ActionDelete)
 	if err != nil {
 		return err
@@ -36,7 +36,7 @@ func serveDeletePrefix(ctx *httpserver.Exchange, operation *gateway.Operation, q
 	if cursor != "" {
 		content["cursor"] = cursor
 	}
-	return httpio.WriteJSON(ctx, http.StatusOK, content)
+	return httpio.WriteJSON(exchange, http.StatusOK, content)
 }
 
 // listedVersion may be a whole entry of a list, whose other fields follow from its version.
@@ -53,12 +53,12 @@ type skippedField struct{}
 
 func (*skippedField) UnmarshalJSON([]byte) error { return nil }
 
-func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation) error {
+func serveDeleteVersions(exchange *httpserver.Exchange, operation *gateway.Operation) error {
 	writer, err := operation.OpenWriter(inflight.ActionDelete)
 	if err != nil {
 		return err
 	}
-	source, _ := ctx.GetBody()
+	source, _ := exchange.GetBody()
 	upload, err := writer.ReadBoundedValue(source, maxDeleteBodyBytes)
 	if err != nil {
 		return err
@@ -83,5 +83,5 @@ func serveDeleteVersions(ctx *httpserver.Exchange, operation *gateway.Operation)
 	if err != nil {
 		return err
 	}
-	return httpio.WriteJSON(ctx, http.StatusOK, map[string]int64{"deleted_count": deletedCount})
+	return httpio.WriteJSON(exchange, http.StatusOK, map[string]int64{"deleted_count": deletedCount})
 }

@@ -23,19 +23,19 @@ type targetGroup struct {
 
 // serveScrapeTargets lists every control and storage node as /metrics?node=NAME at the address that the
 // caller used. It reads the gateway's own map, so that discovery works while the root group has no leader.
-func (s *server) serveScrapeTargets(ctx *httpserver.Exchange) error {
-	if _, err := plainGetRoute.CheckRequest(ctx); err != nil {
+func (s *server) serveScrapeTargets(exchange *httpserver.Exchange) error {
+	if _, err := plainGetRoute.CheckRequest(exchange); err != nil {
 		return err
 	}
 	groups := []targetGroup{}
 	for _, node := range s.gateway.Maps.Get().Nodes {
 		if role, ok := scrapedRoles[node.Role]; ok && node.State != wire.NodeState_NODE_STATE_REMOVED {
 			groups = append(groups, targetGroup{
-				Targets: []string{string(ctx.Target.Host)},
+				Targets: []string{string(exchange.Target.Host)},
 				Labels:  map[string]string{"__param_node": node.Name, "instance": node.Name, "node_role": string(role), "domain": node.Domain},
 			})
 		}
 	}
 	slices.SortFunc(groups, func(a, b targetGroup) int { return cmp.Compare(a.Labels["instance"], b.Labels["instance"]) })
-	return httpio.WriteJSON(ctx, http.StatusOK, groups)
+	return httpio.WriteJSON(exchange, http.StatusOK, groups)
 }

@@ -17,21 +17,21 @@ import (
 )
 
 // ServeError implements httpserver.Handler.
-func (*server) ServeError(ctx *httpserver.Exchange, err error) {
+func (*server) ServeError(exchange *httpserver.Exchange, err error) {
 	if netErr, ok := errors.AsType[net.Error](err); ok && netErr.Timeout() {
-		writeError(ctx, inflight.NewUploadError(0, os.ErrDeadlineExceeded))
+		writeError(exchange, inflight.NewUploadError(0, os.ErrDeadlineExceeded))
 		return
 	}
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		writeError(ctx, apierror.Invalidf("headers_too_long", "the request line and headers exceed the limit of %d bytes; the limit of a key is %d", httpserver.MaxHeaderBytes, limits.MaxKeySize))
+		writeError(exchange, apierror.Invalidf("headers_too_long", "the request line and headers exceed the limit of %d bytes; the limit of a key is %d", httpserver.MaxHeaderBytes, limits.MaxKeySize))
 		return
 	}
 	if errors.Is(err, httpserver.ErrTooManyFields) {
-		writeError(ctx, apierror.Invalidf("headers_too_long", "%v", err))
+		writeError(exchange, apierror.Invalidf("headers_too_long", "%v", err))
 		return
 	}
 	cause, _, _ := strings.Cut(err.Error(), ": buffer size=") // what follows quotes the request, with its token
-	writeError(ctx, apierror.Invalidf("request_malformed", "the request cannot be read: %.200s", cause))
+	writeError(exchange, apierror.Invalidf("request_malformed", "the request cannot be read: %.200s", cause))
 }
 
 // errorCodeHeader lets a client tell a gateway's 404 or 503 from a proxy's, which says nothing about the key.
@@ -44,16 +44,16 @@ func encodeError(failure *apierror.Error) []byte {
 	return encoded
 }
 
-func writeError(ctx *httpserver.Exchange, err error) {
+func writeError(exchange *httpserver.Exchange, err error) {
 	failure := apierror.Classify(err)
-	httpio.SetFailureStatus(ctx, httpio.GetStatus(failure))
-	ctx.Response.Header.Set(errorCodeHeader, failure.Code)
+	httpio.SetFailureStatus(exchange, httpio.GetStatus(failure))
+	exchange.Response.Header.Set(errorCodeHeader, failure.Code)
 	if errors.Is(err, apierror.ErrResultStored) {
-		ctx.Response.Header.Set("X-Result-Stored", "1")
+		exchange.Response.Header.Set("X-Result-Stored", "1")
 	}
 	if failure == apierror.ErrNotFound {
-		ctx.Response.SetBodyRaw(notFoundBody)
+		exchange.Response.SetBodyRaw(notFoundBody)
 	} else {
-		ctx.Response.SetBodyRaw(encodeError(failure))
+		exchange.Response.SetBodyRaw(encodeError(failure))
 	}
 }

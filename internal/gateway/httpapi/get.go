@@ -19,15 +19,15 @@ import (
 )
 
 // startGet suspends the exchange, unless it returns an error.
-func startGet(ctx *httpserver.Exchange, request *tenantRequest, key []byte) error {
-	headers := &ctx.Request.Header
+func startGet(exchange *httpserver.Exchange, request *tenantRequest, key []byte) error {
+	headers := &exchange.Request.Header
 	ifMatch, ifNoneMatch, err := httpio.ParseTagHeaders(headers)
 	if err != nil {
 		return err
 	}
 	get := httpio.Get{
 		Operation: request.operation, Respond: respondToGet, IsDeadlineRequested: request.isDeadlineRequested,
-		Request:   readpath.GetRequest{Key: key, OmitsValue: ctx.IsHead(), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch},
+		Request:   readpath.GetRequest{Key: key, OmitsValue: exchange.IsHead(), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch},
 		RangeText: string(headers.Peek("Range")),
 	}
 	if ifMatch.IsPresent {
@@ -36,34 +36,34 @@ func startGet(ctx *httpserver.Exchange, request *tenantRequest, key []byte) erro
 	if get.RangeText != "" {
 		get.Request.Range, get.Request.IfRange = parseRange(get.RangeText), parseIfRange(headers.Peek("If-Range"))
 	}
-	if ctx.IsBatched() {
+	if exchange.IsBatched() {
 		get.Request.MaxValueSize = batch.MaxValueBytes
 	}
-	httpio.StartGet(ctx, get)
+	httpio.StartGet(exchange, get)
 	return nil
 }
 
-func respondToGet(ctx *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
+func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
 	request := tenantRequest{operation: get.Operation, kind: inflight.KindRead, isDeadlineRequested: get.IsDeadlineRequested}
-	request.finishResponse(ctx, setGetResponse(ctx, get, result))
+	request.finishResponse(exchange, setGetResponse(exchange, get, result))
 }
 
-func setGetResponse(ctx *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) error {
+func setGetResponse(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) error {
 	if result.Err != nil {
 		return result.Err
 	}
-	head, headers := result.Head, &ctx.Response.Header
+	head, headers := result.Head, &exchange.Response.Header
 	switch result.Outcome {
 	case readpath.OutcomeWholeValue:
-		ctx.SetValue(result.Value)
+		exchange.SetValue(result.Value)
 	case readpath.OutcomeRange:
-		ctx.SetStatusCode(http.StatusPartialContent)
+		exchange.SetStatusCode(http.StatusPartialContent)
 		headers.SetContentRange(result.Range.Start, result.Range.End-1, int(head.Size))
-		ctx.SetValue(result.Value)
+		exchange.SetValue(result.Value)
 	case readpath.OutcomeHeadOnly:
 		headers.SetContentLength(int(head.Size))
 	case readpath.OutcomeNotModified:
-		ctx.SetStatusCode(http.StatusNotModified)
+		exchange.SetStatusCode(http.StatusNotModified)
 	case readpath.OutcomeConditionFailed:
 		return apierror.Errorf(apierror.KindConditionFailed, "precondition_failed",
 			"If-Match is %.100s, but the version is %d", get.IfMatchText, head.Version)
@@ -75,24 +75,24 @@ func setGetResponse(ctx *httpserver.Exchange, get *httpio.Get, result readpath.G
 		get.Operation.PrepayRepetition()
 		return errValueNotBatched
 	}
-	setHeadHeaders(ctx, head)
+	setHeadHeaders(exchange, head)
 	return nil
 }
 
-func setHeadHeaders(ctx *httpserver.Exchange, head *wire.Head) {
-	headers := &ctx.Response.Header
+func setHeadHeaders(exchange *httpserver.Exchange, head *wire.Head) {
+	headers := &exchange.Response.Header
 	var scratch [2 * len(body.Hash{})]byte
-	ctx.AddField("ETag", appendETag(scratch[:0], head.Version))
-	ctx.AddField("X-Content-Hash", hex.AppendEncode(scratch[:0], head.Hash))
+	exchange.AddField("ETag", appendETag(scratch[:0], head.Version))
+	exchange.AddField("X-Content-Hash", hex.AppendEncode(scratch[:0], head.Hash))
 	// A proxy that compresses drops or replaces Content-Length.
-	ctx.AddField("X-Content-Size", strconv.AppendUint(scratch[:0], uint64(head.Size), 10))
-	ctx.AddField("Accept-Ranges", []byte("bytes"))
+	exchange.AddField("X-Content-Size", strconv.AppendUint(scratch[:0], uint64(head.Size), 10))
+	exchange.AddField("Accept-Ranges", []byte("bytes"))
 	headers.SetContentType(cmp.Or(head.ContentType, "application/octet-stream"))
 	if len(head.Metadata) > 0 {
 		headers.SetCanonical([]byte("X-Metadata"), httpio.AppendASCIIJSON(nil, head.Metadata))
 	}
 	if head.ExpiresAtMs != 0 {
-		ctx.AddField("X-Expires-At", strconv.AppendInt(scratch[:0], limits.ConvertExpiry(head.ExpiresAtMs), 10))
+		exchange.AddField("X-Expires-At", strconv.AppendInt(scratch[:0], limits.ConvertExpiry(head.ExpiresAtMs), 10))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/limits"
 )
 
-func serveList(ctx *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
+func serveList(exchange *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
 	listQuery, err := httpio.ParseListQuery(query)
 	if err != nil {
 		return err
@@ -34,8 +34,8 @@ func serveList(ctx *httpserver.Exchange, operation *gateway.Operation, query url
 	} else {
 		page = append(page, `],"cursor":"`+cursor+`"}`...)
 	}
-	ctx.SetContentType(httpio.JSONContentType)
-	ctx.Response.SetBodyRaw(page)
+	exchange.SetContentType(httpio.JSONContentType)
+	exchange.Response.SetBodyRaw(page)
 	return err
 }
 

@@ -25,15 +25,15 @@ const (
 
 // authenticateTenant lets an admin token act for the tenant that X-Tenant-Id names. Backups and restores do that, so
 // the tenant's rate limit and quota do not apply.
-func authenticateTenant(ctx *httpserver.Exchange, operation *gateway.Operation) (clustermap.Grant, error) {
-	if ctx.IsBatched() {
-		if err := cmp.Or(httpio.RefuseHeader(ctx, "Authorization"), httpio.RefuseHeader(ctx, "X-Tenant-Id")); err != nil {
+func authenticateTenant(exchange *httpserver.Exchange, operation *gateway.Operation) (clustermap.Grant, error) {
+	if exchange.IsBatched() {
+		if err := cmp.Or(httpio.RefuseHeader(exchange, "Authorization"), httpio.RefuseHeader(exchange, "X-Tenant-Id")); err != nil {
 			return clustermap.Grant{}, err
 		}
-		return operation.AcceptGrant(ctx.GetBatchGrant())
+		return operation.AcceptGrant(exchange.GetBatchGrant())
 	}
-	grant, err := operation.Authenticate(httpio.GetBearerToken(ctx))
-	idText := ctx.Request.Header.Peek("X-Tenant-Id")
+	grant, err := operation.Authenticate(httpio.GetBearerToken(exchange))
+	idText := exchange.Request.Header.Peek("X-Tenant-Id")
 	switch {
 	case err != nil || len(idText) == 0 && !grant.IsAdmin():
 		return grant, err
@@ -57,73 +57,73 @@ type tenantRequest struct {
 }
 
 // serveTenant writes its own errors, so that it can record the status.
-func serveTenant(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
+func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
 	request := tenantRequest{operation: operation, kind: inflight.KindWrite}
-	if string(path) == listPath && ctx.IsGet() {
+	if string(path) == listPath && exchange.IsGet() {
 		request.kind = inflight.KindList
-	} else if ctx.IsGet() || ctx.IsHead() {
+	} else if exchange.IsGet() || exchange.IsHead() {
 		request.kind = inflight.KindRead
 	}
-	grant, err := authenticateTenant(ctx, operation)
+	grant, err := authenticateTenant(exchange, operation)
 	if err == nil {
-		request.isDeadlineRequested = isDeadlineRequested(&ctx.Request.Header)
-		err = request.runOperation(ctx, grant, path)
+		request.isDeadlineRequested = isDeadlineRequested(&exchange.Request.Header)
+		err = request.runOperation(exchange, grant, path)
 	}
-	if !ctx.IsSuspended() {
-		request.finishResponse(ctx, err)
+	if !exchange.IsSuspended() {
+		request.finishResponse(exchange, err)
 	}
 	return nil
 }
 
-func (r *tenantRequest) finishResponse(ctx *httpserver.Exchange, err error) {
-	r.issueDeadline(ctx, err)
+func (r *tenantRequest) finishResponse(exchange *httpserver.Exchange, err error) {
+	r.issueDeadline(exchange, err)
 	if err != nil {
-		writeError(ctx, err)
+		writeError(exchange, err)
 	}
-	httpio.RecordOutcome(ctx, r.operation, r.kind, err)
+	httpio.RecordOutcome(exchange, r.operation, r.kind, err)
 }
 
-func (r *tenantRequest) runOperation(ctx *httpserver.Exchange, grant clustermap.Grant, path []byte) error {
+func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant clustermap.Grant, path []byte) error {
 	operation := r.operation
-	if err := httpio.AdmitRequest(ctx, operation, grant.Tenant); err != nil {
+	if err := httpio.AdmitRequest(exchange, operation, grant.Tenant); err != nil {
 		return err
 	}
-	query, err := getTenantRoute(path).CheckRequest(ctx)
-	if ctx.IsPost() && string(path) != listPath && string(path) != usagePath {
-		err = cmp.Or(checkPostIsCopy(ctx), err)
+	query, err := getTenantRoute(path).CheckRequest(exchange)
+	if exchange.IsPost() && string(path) != listPath && string(path) != usagePath {
+		err = cmp.Or(checkPostIsCopy(exchange), err)
 	}
 	if err != nil {
 		return err
 	}
 	switch string(path) {
 	case listPath:
-		return serveKeys(ctx, operation, query)
+		return serveKeys(exchange, operation, query)
 	case usagePath:
-		return serveUsage(ctx, operation, grant.Tenant)
+		return serveUsage(exchange, operation, grant.Tenant)
 	}
 	key, err := parseKey(path, query)
 	if err != nil {
 		return err
 	}
 	switch {
-	case ctx.IsGet() || ctx.IsHead():
-		return startGet(ctx, r, key)
-	case ctx.IsPut():
-		return servePut(ctx, operation, key, query)
-	case ctx.IsDelete():
-		return serveDelete(ctx, operation, key)
+	case exchange.IsGet() || exchange.IsHead():
+		return startGet(exchange, r, key)
+	case exchange.IsPut():
+		return servePut(exchange, operation, key, query)
+	case exchange.IsDelete():
+		return serveDelete(exchange, operation, key)
 	}
-	return serveWriteWithoutValue(ctx, operation, key, query)
+	return serveWriteWithoutValue(exchange, operation, key, query)
 }
 
-func serveKeys(ctx *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
+func serveKeys(exchange *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
 	switch {
-	case ctx.IsGet():
-		return serveList(ctx, operation, query)
-	case ctx.IsPost():
-		return serveDeleteVersions(ctx, operation)
+	case exchange.IsGet():
+		return serveList(exchange, operation, query)
+	case exchange.IsPost():
+		return serveDeleteVersions(exchange, operation)
 	}
-	return serveDeletePrefix(ctx, operation, query)
+	return serveDeletePrefix(exchange, operation, query)
 }
 
 // parseKey takes keyQueryPath or a path with keyPathPrefix.
@@ -134,12 +134,12 @@ func parseKey(path []byte, query url.Values) ([]byte, error) {
 	return httpio.DecodeKey(path[len(keyPathPrefix):])
 }
 
-func serveUsage(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
+func serveUsage(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
 	keyCount, valueBytes, err := operation.Reader.GetUsage()
 	if err != nil {
 		return err
 	}
-	return httpio.WriteJSON(ctx, http.StatusOK, map[string]uint64{
+	return httpio.WriteJSON(exchange, http.StatusOK, map[string]uint64{
 		"key_count": keyCount, "value_bytes": valueBytes, "quota_bytes": tenant.QuotaBytes, "requests_per_second": uint64(tenant.RequestsPerSecond),
 	})
 }

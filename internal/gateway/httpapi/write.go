@@ -19,29 +19,29 @@ import (
 	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
-func servePut(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte, query url.Values) error {
+func servePut(exchange *httpserver.Exchange, operation *gateway.Operation, key []byte, query url.Values) error {
 	// Whatever can be refused without the value is refused before it takes memory.
 	writer, err := operation.OpenWriter(inflight.ActionWrite)
 	if err != nil {
 		return err
 	}
-	attributes, options, err := parsePut(&ctx.Request.Header, key, query)
+	attributes, options, err := parsePut(&exchange.Request.Header, key, query)
 	if err != nil {
 		return err
 	}
 	if err := writer.CheckQuota(options); err != nil {
 		return err
 	}
-	upload, err := writer.ReadValue(ctx.GetBody())
+	upload, err := writer.ReadValue(exchange.GetBody())
 	if err != nil {
 		return err
 	}
-	if err := checkUpload(&ctx.Request.Header, operation, upload); err != nil {
+	if err := checkUpload(&exchange.Request.Header, operation, upload); err != nil {
 		return err
 	}
 	result, err := writer.Put(key, upload, attributes, options)
 	if err == nil {
-		writePutResult(ctx, upload, result)
+		writePutResult(exchange, upload, result)
 	}
 	return err
 }
@@ -56,23 +56,23 @@ func checkUpload(headers *fasthttp.RequestHeader, operation *gateway.Operation, 
 	return cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkDigests(headers, operation, upload))
 }
 
-func writePutResult(ctx *httpserver.Exchange, upload *writepath.Upload, result *wire.WriteResult) {
+func writePutResult(exchange *httpserver.Exchange, upload *writepath.Upload, result *wire.WriteResult) {
 	var scratch [192]byte
-	ctx.Response.Header.SetCanonical([]byte("ETag"), appendETag(scratch[:0], result.Version))
-	ctx.SetContentType(httpio.JSONContentType)
-	ctx.SetBody(append(appendHeadFields(append(scratch[:0], '{'), result.Version, upload.Hash[:], uint32(upload.Size), result.ExpiresAtMs), '}'))
+	exchange.Response.Header.SetCanonical([]byte("ETag"), appendETag(scratch[:0], result.Version))
+	exchange.SetContentType(httpio.JSONContentType)
+	exchange.SetBody(append(appendHeadFields(append(scratch[:0], '{'), result.Version, upload.Hash[:], uint32(upload.Size), result.ExpiresAtMs), '}'))
 }
 
-func serveDelete(ctx *httpserver.Exchange, operation *gateway.Operation, key []byte) error {
+func serveDelete(exchange *httpserver.Exchange, operation *gateway.Operation, key []byte) error {
 	writer, err := operation.OpenWriter(inflight.ActionDelete)
 	if err != nil {
 		return err
 	}
-	options, err := parseWriteOptions(&ctx.Request.Header)
+	options, err := parseWriteOptions(&exchange.Request.Header)
 	if err != nil {
 		return err
 	}
-	ctx.SetStatusCode(http.StatusNoContent)
+	exchange.SetStatusCode(http.StatusNoContent)
 	return writer.Delete(key, options)
 }
 

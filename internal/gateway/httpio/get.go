@@ -32,14 +32,14 @@ type suspendedGet struct {
 var suspendedGetPool = sync.Pool{New: func() any { return new(suspendedGet) }}
 
 // StartGet suspends the exchange until the reader has the result of get.
-func StartGet(ctx *httpserver.Exchange, get Get) {
+func StartGet(exchange *httpserver.Exchange, get Get) {
 	suspended := suspendedGetPool.Get().(*suspendedGet)
 	if suspended.onResult == nil {
 		suspended.onResult = suspended.takeResult
 	}
 	suspended.Get, suspended.key = get, append(suspended.key[:0], get.Request.Key...)
 	suspended.Request.Key = suspended.key
-	ctx.Suspend(suspended)
+	exchange.Suspend(suspended)
 }
 
 // StartWait implements httpserver.Continuation.
@@ -54,8 +54,8 @@ func (g *suspendedGet) takeResult(task *eventloop.Task, result readpath.GetResul
 }
 
 // FinishRequest implements httpserver.Continuation.
-func (g *suspendedGet) FinishRequest(ctx *httpserver.Exchange) {
-	g.Respond(ctx, &g.Get, g.result)
+func (g *suspendedGet) FinishRequest(exchange *httpserver.Exchange) {
+	g.Respond(exchange, &g.Get, g.result)
 	g.Get, g.result, g.resume = Get{}, readpath.GetResult{}, nil
 	suspendedGetPool.Put(g)
 }

@@ -15,37 +15,37 @@ import (
 )
 
 // AdmitRequest admits operation at the fixed cost of its request.
-func AdmitRequest(ctx *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
-	ctx.SetTenantID(tenant.ID)
-	if len(ctx.Request.Header.Peek(affinity.RequestHeader)) > 0 {
+func AdmitRequest(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
+	exchange.SetTenantID(tenant.ID)
+	if len(exchange.Request.Header.Peek(affinity.RequestHeader)) > 0 {
 		if preferred, ok := operation.FindAffinity(tenant); ok {
-			ctx.AddField(affinity.ResponseHeader, []byte(preferred.String()))
+			exchange.AddField(affinity.ResponseHeader, []byte(preferred.String()))
 		}
 	}
-	if ctx.IsGet() || ctx.IsHead() {
+	if exchange.IsGet() || exchange.IsHead() {
 		return operation.Admit(tenant, admission.ReadCost)
 	}
-	return operation.Admit(tenant, admission.GetWriteCost(ctx.Request.Header.ContentLength()))
+	return operation.Admit(tenant, admission.GetWriteCost(exchange.Request.Header.ContentLength()))
 }
 
 // RecordOutcome follows the setting of the response to a tenant's request.
-func RecordOutcome(ctx *httpserver.Exchange, operation *gateway.Operation, kind inflight.RequestKind, failure error) {
-	if ctx.IsTimingRequested {
-		ctx.Response.Header.Set("Server-Timing", operation.FormatTiming())
+func RecordOutcome(exchange *httpserver.Exchange, operation *gateway.Operation, kind inflight.RequestKind, failure error) {
+	if exchange.IsTimingRequested {
+		exchange.Response.Header.Set("Server-Timing", operation.FormatTiming())
 	}
-	outcome := inflight.Outcome{Kind: kind, Status: ctx.Response.StatusCode()}
+	outcome := inflight.Outcome{Kind: kind, Status: exchange.Response.StatusCode()}
 	// This gateway may be the one that is cut off. A proxy that selects a gateway per connection would send it each retry.
 	if outcome.Status == http.StatusServiceUnavailable && failure != nil {
 		code := apierror.Classify(failure).Code
-		ctx.ShouldReconnect = code == "unavailable" || code == "body_unavailable"
+		exchange.ShouldReconnect = code == "unavailable" || code == "body_unavailable"
 	}
-	outcome.ReceivedBytes, outcome.SentBytes = ctx.GetBodySizes()
-	operation.RecordOutcome(outcome, ctx.RequestID[:], failure)
+	outcome.ReceivedBytes, outcome.SentBytes = exchange.GetBodySizes()
+	operation.RecordOutcome(outcome, exchange.RequestID[:], failure)
 }
 
 // ReadBody returns a small request body.
-func ReadBody(ctx *httpserver.Exchange, maxBytes int) ([]byte, error) {
-	source, _ := ctx.GetBody()
+func ReadBody(exchange *httpserver.Exchange, maxBytes int) ([]byte, error) {
+	source, _ := exchange.GetBody()
 	content, err := io.ReadAll(io.LimitReader(source, int64(maxBytes)+1))
 	switch {
 	case len(content) > maxBytes:

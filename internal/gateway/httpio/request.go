@@ -16,8 +16,8 @@ import (
 )
 
 // GetBearerToken returns the token of the Authorization header, or nil.
-func GetBearerToken(ctx *httpserver.Exchange) []byte {
-	scheme, token, _ := bytes.Cut(ctx.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+func GetBearerToken(exchange *httpserver.Exchange) []byte {
+	scheme, token, _ := bytes.Cut(exchange.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
 	if !bytes.EqualFold(scheme, []byte("Bearer")) {
 		return nil
 	}

@@ -12,26 +12,26 @@ import (
 const JSONContentType = "application/json"
 
 // SetFailureStatus sets the status of a JSON response, with the headers that the status requires.
-func SetFailureStatus(ctx *httpserver.Exchange, status int) {
-	ctx.SetStatusCode(status)
-	ctx.SetContentType(JSONContentType)
+func SetFailureStatus(exchange *httpserver.Exchange, status int) {
+	exchange.SetStatusCode(status)
+	exchange.SetContentType(JSONContentType)
 	switch status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		ctx.Response.Header.Set("Retry-After", "1")
+		exchange.Response.Header.Set("Retry-After", "1")
 	case http.StatusUnauthorized:
-		ctx.Response.Header.Set("WWW-Authenticate", "Bearer")
+		exchange.Response.Header.Set("WWW-Authenticate", "Bearer")
 	}
 }
 
 // WriteJSON sets the response to content.
-func WriteJSON(ctx *httpserver.Exchange, status int, content any) error {
-	ctx.SetStatusCode(status)
-	ctx.SetContentType(JSONContentType)
-	return json.NewEncoder(ctx).Encode(content)
+func WriteJSON(exchange *httpserver.Exchange, status int, content any) error {
+	exchange.SetStatusCode(status)
+	exchange.SetContentType(JSONContentType)
+	return json.NewEncoder(exchange).Encode(content)
 }
 
 // RefuseMethod returns the error for a method that is not in the list allowed.
-func RefuseMethod(ctx *httpserver.Exchange, allowed string) error {
-	ctx.Response.Header.Set("Allow", allowed)
-	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "method is %.20q; expected %s", ctx.Method(), allowed)
+func RefuseMethod(exchange *httpserver.Exchange, allowed string) error {
+	exchange.Response.Header.Set("Allow", allowed)
+	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "method is %.20q; expected %s", exchange.Method(), allowed)
 }

@@ -40,40 +40,40 @@ type Input struct {
 var Booleans = []string{"true", "false"}
 
 // CheckRequest returns the request's parameters, or nil if it has none.
-func (r Route) CheckRequest(ctx *httpserver.Exchange) (url.Values, error) {
+func (r Route) CheckRequest(exchange *httpserver.Exchange) (url.Values, error) {
 	var methods []string
 	for index := range r {
-		if r[index].Method == string(ctx.Method()) {
-			return r[index].CheckRequest(ctx)
+		if r[index].Method == string(exchange.Method()) {
+			return r[index].CheckRequest(exchange)
 		}
 	}
 	for _, input := range r {
 		methods = append(methods, input.Method)
 	}
-	return nil, RefuseMethod(ctx, strings.Join(methods, ", "))
+	return nil, RefuseMethod(exchange, strings.Join(methods, ", "))
 }
 
 // CheckRequest is Route.CheckRequest for any method.
-func (i *Input) CheckRequest(ctx *httpserver.Exchange) (url.Values, error) {
-	query, err := parseQuery(ctx)
+func (i *Input) CheckRequest(exchange *httpserver.Exchange) (url.Values, error) {
+	query, err := parseQuery(exchange)
 	if err := cmp.Or(err, i.checkParameters(query)); err != nil {
 		return nil, err
 	}
-	if ctx.IsGet() || ctx.IsHead() {
-		return query, i.checkRead(ctx)
+	if exchange.IsGet() || exchange.IsHead() {
+		return query, i.checkRead(exchange)
 	}
-	if err := i.checkWriteHeaders(ctx); err != nil || i.HasBody {
+	if err := i.checkWriteHeaders(exchange); err != nil || i.HasBody {
 		return query, err
 	}
-	return query, refuseBody(ctx)
+	return query, refuseBody(exchange)
 }
 
-func parseQuery(ctx *httpserver.Exchange) (query url.Values, err error) {
+func parseQuery(exchange *httpserver.Exchange) (query url.Values, err error) {
 	// The parser has cut the target at the #, so the rest would name another key or a shorter prefix.
-	if ctx.Target.HasFragment {
-		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", ctx.RequestURI())
+	if exchange.Target.HasFragment {
+		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", exchange.RequestURI())
 	}
-	if raw := ctx.Target.Query; len(raw) > 0 {
+	if raw := exchange.Target.Query; len(raw) > 0 {
 		if query, err = url.ParseQuery(string(raw)); err != nil {
 			err = apierror.Invalidf("query_invalid", "query %.200q cannot be decoded: %v", raw, err)
 		}
@@ -95,55 +95,55 @@ func (i *Input) checkParameters(query url.Values) error {
 }
 
 // checkRead does not wait for the client. Of the httpserver.WriteFields, only If-Match could make its answer wrong.
-func (i *Input) checkRead(ctx *httpserver.Exchange) error {
-	if _, length := ctx.GetBody(); length > len(emptyObject) {
-		return newBodyError(ctx)
+func (i *Input) checkRead(exchange *httpserver.Exchange) error {
+	if _, length := exchange.GetBody(); length > len(emptyObject) {
+		return newBodyError(exchange)
 	}
 	if slices.Contains(i.Headers, "If-Match") {
 		return nil
 	}
-	return RefuseHeader(ctx, "If-Match")
+	return RefuseHeader(exchange, "If-Match")
 }
 
 // checkWriteHeaders refuses an encoded body, and the httpserver.WriteFields that are undeclared or ambiguous.
-func (i *Input) checkWriteHeaders(ctx *httpserver.Exchange) error {
+func (i *Input) checkWriteHeaders(exchange *httpserver.Exchange) error {
 	for _, name := range httpserver.WriteFields {
-		switch values := ctx.Request.Header.PeekAll(name); {
+		switch values := exchange.Request.Header.PeekAll(name); {
 		case len(values) == 0:
 		case !slices.Contains(i.Headers, name):
-			return RefuseHeader(ctx, name)
+			return RefuseHeader(exchange, name)
 		case slices.Contains(singleValuedHeaders, name) && len(slices.CompactFunc(values, bytes.Equal)) > 1:
 			return apierror.Invalidf("header_unsupported", "the header %s has different values; expected one", name)
 		}
 	}
-	for _, encoding := range ctx.Request.Header.PeekAll("Content-Encoding") {
+	for _, encoding := range exchange.Request.Header.PeekAll("Content-Encoding") {
 		if len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
 			return apierror.Invalidf("header_unsupported", "Content-Encoding is %.100q, which is neither decoded nor stored; omit it to store the bytes as they are", encoding)
 		}
 	}
-	return ctx.CheckTrailerAnnouncement()
+	return exchange.CheckTrailerAnnouncement()
 }
 
 // RefuseHeader fails if the request has the header.
-func RefuseHeader(ctx *httpserver.Exchange, name string) error {
-	if values := ctx.Request.Header.PeekAll(name); len(values) > 0 {
+func RefuseHeader(exchange *httpserver.Exchange, name string) error {
+	if values := exchange.Request.Header.PeekAll(name); len(values) > 0 {
 		return apierror.Invalidf("header_unsupported", "the request has the header %s, which this route cannot apply", name)
 	}
 	return nil
 }
 
 // refuseBody reads a chunked body to its end, where a condition may follow.
-func refuseBody(ctx *httpserver.Exchange) error {
-	if _, length := ctx.GetBody(); length == 0 {
+func refuseBody(exchange *httpserver.Exchange) error {
+	if _, length := exchange.GetBody(); length == 0 {
 		return nil
 	}
-	content, err := ReadBody(ctx, len(emptyObject))
+	content, err := ReadBody(exchange, len(emptyObject))
 	if len(content) > 0 && string(content) != emptyObject || err != nil && apierror.Classify(err).Code == "body_too_large" {
-		return newBodyError(ctx)
+		return newBodyError(exchange)
 	}
 	return err
 }
 
-func newBodyError(ctx *httpserver.Exchange) error {
-	return apierror.Invalidf("body_invalid", "%s %.200q has a body; expected none", ctx.Method(), ctx.Target.Path)
+func newBodyError(exchange *httpserver.Exchange) error {
+	return apierror.Invalidf("body_invalid", "%s %.200q has a body; expected none", exchange.Method(), exchange.Target.Path)
 }

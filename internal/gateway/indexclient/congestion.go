@@ -8,7 +8,7 @@ import (
 )
 
 // A round costs its control nodes the same packets whatever its size, so a paced gateway sends a congested group
-// fewer and larger ones. See journal/congested-leaders.md.
+// fewer and larger ones.
 const (
 	// minCongestedLatency is below termTimeout, from which a round needs further messages.
 	minCongestedLatency    = 40 * time.Millisecond

@@ -128,14 +128,14 @@ func (t *leaderTracker) checkOverdueCalls() {
 
 // probeReplica asks one other replica of the group who leads it.
 func (t *leaderTracker) probeReplica(groupID uint32, silent rpc.Target) {
-	current := t.router.Maps.Get()
-	others := slices.DeleteFunc(slices.Clone(current.Groups[groupID].GetReplicaIds()), func(id uint64) bool {
+	clusterMap := t.router.Maps.Get()
+	others := slices.DeleteFunc(slices.Clone(clusterMap.Groups[groupID].GetReplicaIds()), func(id uint64) bool {
 		return clustermap.GetReplicaNodeID(id) == silent.NodeID
 	})
 	if len(others) == 0 {
 		return
 	}
-	probed := current.GetTarget(clustermap.GetReplicaNodeID(others[t.router.DrawIndex(len(others))]))
+	probed := clusterMap.GetTarget(clustermap.GetReplicaNodeID(others[t.router.DrawIndex(len(others))]))
 	t.startProbe(groupID, probed, func(_ *wire.CommitResponse, err error) {
 		leaderID := probed.NodeID
 		if err != nil {

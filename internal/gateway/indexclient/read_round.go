@@ -34,11 +34,11 @@ type answeredBatch struct {
 
 func (r *readRound) start() {
 	c := r.client
-	current := c.Maps.Get()
+	clusterMap := c.Maps.Get()
 	var confirmers []uint32
 	var confirmable []*lookupBatch
 	for _, batch := range r.batches {
-		if extended, ok := r.selectConfirmers(current, batch, confirmers); ok {
+		if extended, ok := r.selectConfirmers(clusterMap, batch, confirmers); ok {
 			confirmers, confirmable = extended, append(confirmable, batch)
 		} else {
 			c.sendWithBarrier(batch)
@@ -49,7 +49,7 @@ func (r *readRound) start() {
 		// Consecutive calls to a node share a packet.
 		if position := slices.Index(confirmers, batch.leader.NodeID); position >= 0 {
 			confirmers = slices.Delete(confirmers, position, position+1)
-			c.requestTerms(current, batch.leader.NodeID, r.addTerms)
+			c.requestTerms(clusterMap, batch.leader.NodeID, r.addTerms)
 		}
 		batch.request.CallerConfirmsTerm = true
 		startLeaderCall(c.leaders, batch.groupID, batch.leader, wire.Lookup, &batch.request, batch.deadline, func(response *wire.LookupResponse, err error) {
@@ -61,22 +61,22 @@ func (r *readRound) start() {
 		})
 	}
 	for _, nodeID := range confirmers {
-		c.requestTerms(current, nodeID, r.addTerms)
+		c.requestTerms(clusterMap, nodeID, r.addTerms)
 	}
 }
 
 // selectConfirmers extends confirmers, the nodes that are asked for their terms, until they and the leader
 // are a quorum of the batch's group. It prefers nodes that this round contacts anyway.
-func (r *readRound) selectConfirmers(current *clustermap.Map, batch *lookupBatch, confirmers []uint32) ([]uint32, bool) {
-	replicaIDs := current.Groups[batch.groupID].GetReplicaIds()
+func (r *readRound) selectConfirmers(clusterMap *clustermap.Map, batch *lookupBatch, confirmers []uint32) ([]uint32, bool) {
+	replicaIDs := clusterMap.Groups[batch.groupID].GetReplicaIds()
 	missingCount := len(replicaIDs) / 2
 	var candidates []uint32
 	for _, replicaID := range replicaIDs {
 		switch nodeID := clustermap.GetReplicaNodeID(replicaID); {
-		case nodeID == batch.leader.NodeID || !current.IsUp(nodeID):
+		case nodeID == batch.leader.NodeID || !clusterMap.IsUp(nodeID):
 		case slices.Contains(confirmers, nodeID):
 			missingCount--
-		case r.client.isSlowVoter(current, nodeID):
+		case r.client.isSlowVoter(clusterMap, nodeID):
 		case slices.ContainsFunc(r.batches, func(other *lookupBatch) bool { return other.leader.NodeID == nodeID }):
 			candidates = slices.Insert(candidates, 0, nodeID)
 		default:
@@ -90,16 +90,16 @@ func (r *readRound) selectConfirmers(current *clustermap.Map, batch *lookupBatch
 }
 
 // isSlowVoter also probes a slow node, so that it is used again once it answers.
-func (c *Client) isSlowVoter(current *clustermap.Map, nodeID uint32) bool {
+func (c *Client) isSlowVoter(clusterMap *clustermap.Map, nodeID uint32) bool {
 	isSlow, shouldProbe := c.health.CheckSlow(nodeID)
 	if shouldProbe {
-		c.requestTerms(current, nodeID, func([]*wire.ReplicaTerm) {})
+		c.requestTerms(clusterMap, nodeID, func([]*wire.ReplicaTerm) {})
 	}
 	return isSlow
 }
 
-func (c *Client) requestTerms(current *clustermap.Map, nodeID uint32, done func([]*wire.ReplicaTerm)) {
-	wire.GetTerms.Start(c.Router.Client, current.GetTarget(nodeID), &wire.Empty{}, nil, termTimeout, func(response *wire.GetTermsResponse, err error) {
+func (c *Client) requestTerms(clusterMap *clustermap.Map, nodeID uint32, done func([]*wire.ReplicaTerm)) {
+	wire.GetTerms.Start(c.Router.Client, clusterMap.GetTarget(nodeID), &wire.Empty{}, nil, termTimeout, func(response *wire.GetTermsResponse, err error) {
 		c.health.RecordCall(nodeID, len(response.GetReplicas()) > 0 && err == nil, time.Now())
 		done(response.GetReplicas())
 	})

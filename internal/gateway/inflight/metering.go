@@ -21,7 +21,7 @@ const (
 
 func (a *Admitter) startMeter(runtimeDirectory string) {
 	a.meter = metering.NewMeter(a.Incarnation, func(ctx context.Context, report *wire.RequestReport) error {
-		if current := a.Maps.Get(); report.IsInherited && current.Epoch > 0 && !current.HasFeatureLevel(release.FeatureLevel2) {
+		if clusterMap := a.Maps.Get(); report.IsInherited && clusterMap.Epoch > 0 && !clusterMap.HasFeatureLevel(release.FeatureLevel2) {
 			return nil // An older leader would refuse it forever, and so block all later reports.
 		}
 		layout, err := routing.CallLeader(ctx, a.Router, clustermap.RootGroupID, wire.ReportRequests, report, reportTimeout)

@@ -28,9 +28,9 @@ func (r *Request) SendParts(output Output, parts [][]byte, onSpilled func()) err
 	if err := writeParts(output, parts, spool.SpillDelay); !errors.Is(err, os.ErrDeadlineExceeded) {
 		return err
 	}
-	rest := r.admitter.spools.NewSpool(r.Tenant.ID, buffer.CountBytes(parts), fairshare.Lease{})
-	defer rest.Close()
-	if r.convertSpoolError(spillParts(rest, parts)) != nil {
+	spoolFile := r.admitter.spools.NewSpool(r.Tenant.ID, buffer.CountBytes(parts), fairshare.Lease{})
+	defer spoolFile.Close()
+	if r.convertSpoolError(spillParts(spoolFile, parts)) != nil {
 		return r.sendFromMemory(output, parts)
 	}
 	clear(parts)
@@ -39,7 +39,7 @@ func (r *Request) SendParts(output Output, parts [][]byte, onSpilled func()) err
 	if err := output.Flush(); err != nil {
 		return err
 	}
-	return rest.ReadChunks(func(chunk []byte) error {
+	return spoolFile.ReadChunks(func(chunk []byte) error {
 		defer buffer.Put(chunk)
 		_, err := output.Write(chunk)
 		return err

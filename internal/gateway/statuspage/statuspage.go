@@ -30,18 +30,18 @@ func HasPath(path []byte) bool {
 }
 
 // Serve answers a request for a path that HasPath accepts.
-func Serve(ctx *httpserver.Exchange, path []byte) error {
-	if !ctx.IsGet() && !ctx.IsHead() {
-		return httpio.RefuseMethod(ctx, "GET, HEAD")
+func Serve(exchange *httpserver.Exchange, path []byte) error {
+	if !exchange.IsGet() && !exchange.IsHead() {
+		return httpio.RefuseMethod(exchange, "GET, HEAD")
 	}
 	file := files[string(path)]
 	content, err := static.ReadFile(file.name)
 	if err != nil {
 		return err
 	}
-	ctx.SecurityPolicy = contentSecurityPolicy
-	ctx.SetStatusCode(http.StatusOK)
-	ctx.SetContentType(file.contentType)
-	ctx.Response.SetBodyRaw(content)
+	exchange.SecurityPolicy = contentSecurityPolicy
+	exchange.SetStatusCode(http.StatusOK)
+	exchange.SetContentType(file.contentType)
+	exchange.Response.SetBodyRaw(content)
 	return nil
 }

@@ -60,7 +60,7 @@ func (l *laneLatencies) getHedgeDelay(lane rpc.Lane, size int) time.Duration {
 }
 
 // postponeHedge reports whether to wait for another hedge delay. The node is not at fault while its responses are
-// unread, and a hedge would add to them. See journal/large-values.md.
+// unread, and a hedge would add to them.
 func (f *bodyFetch) postponeHedge(isGatewayBehind bool) bool {
 	f.postponementCount++
 	return isGatewayBehind && f.postponementCount <= maxHedgePostponements

@@ -35,15 +35,15 @@ type request struct {
 }
 
 // Serve answers a request whose path, as the client sent it, starts with PathPrefix.
-func Serve(ctx *httpserver.Exchange, operation *gateway.Operation, path []byte) {
-	r := request{Exchange: ctx, operation: operation}
+func Serve(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) {
+	r := request{Exchange: exchange, operation: operation}
 	err := r.serve(path)
 	if err != nil {
 		r.recordFailure(err)
-		writeFailure(ctx, r.convertRetryRefusal(err), r.partialResult)
+		writeFailure(exchange, r.convertRetryRefusal(err), r.partialResult)
 	}
-	if r.route.isKeyRoute() && !ctx.IsSuspended() {
-		httpio.RecordOutcome(ctx, operation, r.getKind(), err)
+	if r.route.isKeyRoute() && !exchange.IsSuspended() {
+		httpio.RecordOutcome(exchange, operation, r.getKind(), err)
 	}
 }
 
@@ -110,11 +110,11 @@ func (r *request) getKind() inflight.RequestKind {
 }
 
 // getToken also takes the headers of Cloudflare's older key authentication.
-func getToken(ctx *httpserver.Exchange) []byte {
-	token := httpio.GetBearerToken(ctx)
+func getToken(exchange *httpserver.Exchange) []byte {
+	token := httpio.GetBearerToken(exchange)
 	for _, name := range [...]string{"X-Auth-Key", "X-Auth-User-Service-Key"} {
 		if len(token) == 0 {
-			token = ctx.Request.Header.Peek(name)
+			token = exchange.Request.Header.Peek(name)
 		}
 	}
 	return token

@@ -20,12 +20,12 @@ const (
 )
 
 // RefuseSDK is for the paths outside PathPrefix, which only a rewritten key makes an SDK request.
-func RefuseSDK(ctx *httpserver.Exchange) error {
-	if len(ctx.Request.Header.Peek(sdkLanguageHeader)) == 0 {
+func RefuseSDK(exchange *httpserver.Exchange) error {
+	if len(exchange.Request.Header.Peek(sdkLanguageHeader)) == 0 {
 		return nil
 	}
 	return apierror.Invalidf("path_unknown", "the request has %s, but path %.200q is outside the Workers KV API; percent-encode the key",
-		sdkLanguageHeader, ctx.Target.Path)
+		sdkLanguageHeader, exchange.Target.Path)
 }
 
 // mayHaveUnescapedKey holds for every SDK except those that are tested to escape keys: the npm package from version 7.

@@ -48,31 +48,31 @@ type errorInfo struct {
 	Message string `json:"message"`
 }
 
-func writeSuccess(ctx *httpserver.Exchange, result, resultInfo any, notices ...errorInfo) error {
-	return httpio.WriteJSON(ctx, http.StatusOK, envelope{
+func writeSuccess(exchange *httpserver.Exchange, result, resultInfo any, notices ...errorInfo) error {
+	return httpio.WriteJSON(exchange, http.StatusOK, envelope{
 		Success: true, Errors: []errorInfo{}, Messages: append([]errorInfo{}, notices...), Result: result, ResultInfo: resultInfo,
 	})
 }
 
 // startSuccess starts a response to which the caller appends the result and a closing brace.
-func startSuccess(ctx *httpserver.Exchange) {
-	ctx.SetContentType(httpio.JSONContentType)
-	ctx.SetBodyString(successPrefix)
+func startSuccess(exchange *httpserver.Exchange) {
+	exchange.SetContentType(httpio.JSONContentType)
+	exchange.SetBodyString(successPrefix)
 }
 
-func writeEmptySuccess(ctx *httpserver.Exchange) {
-	startSuccess(ctx)
-	ctx.Response.AppendBodyString("{}}")
+func writeEmptySuccess(exchange *httpserver.Exchange) {
+	startSuccess(exchange)
+	exchange.Response.AppendBodyString("{}}")
 }
 
-func writeFailure(ctx *httpserver.Exchange, err error, result any) {
+func writeFailure(exchange *httpserver.Exchange, err error, result any) {
 	failure := apierror.Classify(err)
 	code, ok := errorCodes[failure.Code]
 	if !ok {
 		code = codeGeneric
 	}
 	status := httpio.GetStatus(failure)
-	ctx.ResetBody()
-	httpio.SetFailureStatus(ctx, status)
-	_ = httpio.WriteJSON(ctx, status, envelope{Errors: []errorInfo{{code, failure.Message}}, Messages: []errorInfo{}, Result: result}) // strings and numbers always encode
+	exchange.ResetBody()
+	httpio.SetFailureStatus(exchange, status)
+	_ = httpio.WriteJSON(exchange, status, envelope{Errors: []errorInfo{{code, failure.Message}}, Messages: []errorInfo{}, Result: result}) // strings and numbers always encode
 }

@@ -35,18 +35,18 @@ func (r *request) getValue() error {
 	return err
 }
 
-func respondToGet(ctx *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
+func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
 	if result.Err != nil {
-		writeFailure(ctx, result.Err, nil)
+		writeFailure(exchange, result.Err, nil)
 	} else {
 		if expiresAtMs := result.Head.ExpiresAtMs; expiresAtMs != 0 {
-			ctx.AddField("Expiration", strconv.AppendInt(nil, limits.ConvertExpiry(expiresAtMs), 10))
+			exchange.AddField("Expiration", strconv.AppendInt(nil, limits.ConvertExpiry(expiresAtMs), 10))
 		}
 		// Clients would parse a value that came with a stored JSON type.
-		ctx.SetContentType("application/octet-stream")
-		ctx.SetValue(result.Value)
+		exchange.SetContentType("application/octet-stream")
+		exchange.SetValue(result.Value)
 	}
-	httpio.RecordOutcome(ctx, get.Operation, inflight.KindRead, result.Err)
+	httpio.RecordOutcome(exchange, get.Operation, inflight.KindRead, result.Err)
 }
 
 func (r *request) getMetadata() error {

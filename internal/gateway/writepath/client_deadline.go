@@ -13,7 +13,7 @@ import (
 )
 
 // A client sends one deadline with all attempts of a write, and the index keeps the result until then. So an attempt
-// that was delayed for any time either gets that result or is refused. See journal/write-deadlines.md.
+// that was delayed for any time either gets that result or is refused.
 //
 // The client does not know its key's group, so it gets a deadline for all of its tenant's keys: DIGEST;GROUP=TIME;...
 // Each TIME is that group's elapsed time at issue, and the write may take effect for getRetention from then. Gateways
@@ -55,10 +55,10 @@ type clientDeadline struct {
 
 // IssueDeadline returns a deadline for the tenant's next writes. It omits groups whose time is unknown, and does not block.
 func (s *Service) IssueDeadline(tenantID uint64) []byte {
-	current, now := s.Maps.Get(), time.Now()
-	routes := s.tenantRoutes.findRoutes(current, tenantID)
+	clusterMap, now := s.Maps.Get(), time.Now()
+	routes := s.tenantRoutes.findRoutes(clusterMap, tenantID)
 	text := strconv.AppendUint(nil, routes.digest, 16)
-	text = strconv.AppendUint(append(text, issueLabel...), current.RoutesEpoch, 10)
+	text = strconv.AppendUint(append(text, issueLabel...), clusterMap.RoutesEpoch, 10)
 	text = strconv.AppendInt(append(text, ','), now.Unix(), 10)
 	for _, groupID := range routes.groupIDs {
 		if elapsedMs, ok := s.index.ConvertTime(groupID, now); ok {
@@ -122,8 +122,8 @@ func (s *Service) parseClientDeadline(text, indexKey []byte) (clientDeadline, er
 	case "none":
 		return clientDeadline{refusal: ErrDeadlineRequired}, nil
 	}
-	current := s.Maps.Get()
-	groupID := current.FindIndexGroup(indexKey)
+	clusterMap := s.Maps.Get()
+	groupID := clusterMap.FindIndexGroup(indexKey)
 	digestText, _, _ := bytes.Cut(text, []byte(";"))
 	_, timeText, hasGroup := bytes.Cut(text, appendGroupLabel(make([]byte, 0, 16), groupID))
 	timeText, _, _ = bytes.Cut(timeText, []byte(";"))
@@ -132,7 +132,7 @@ func (s *Service) parseClientDeadline(text, indexKey []byte) (clientDeadline, er
 	switch tenantID, _ := wire.SplitIndexKey(indexKey); {
 	case digestErr != nil || hasGroup && timeErr != nil:
 		return clientDeadline{}, apierror.Invalidf("deadline_invalid", "X-Write-Deadline is %.100q; expected none, or the value from a response", text)
-	case digest != s.tenantRoutes.findRoutes(current, tenantID).digest:
+	case digest != s.tenantRoutes.findRoutes(clusterMap, tenantID).digest:
 		return clientDeadline{refusal: ErrDeadlineExpired}, nil
 	case !hasGroup:
 		return clientDeadline{refusal: ErrDeadlineRequired}, nil

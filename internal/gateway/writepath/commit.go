@@ -161,15 +161,15 @@ func (w *Writer) cancelUnansweredAttempts(pending *pendingWrite) (isCanceled boo
 
 // routeWrite selects the group of the next attempt. It reports false if that group's time is needed and unknown.
 func (s *Service) routeWrite(pending *pendingWrite, deadline time.Time) (ok bool) {
-	current := s.Maps.Get()
-	pending.GroupID = current.FindIndexGroup(pending.mutation.Key)
+	clusterMap := s.Maps.Get()
+	pending.GroupID = clusterMap.FindIndexGroup(pending.mutation.Key)
 	if pending.mayHaveApplied {
 		return true
 	}
 	pending.Deadline.GroupId = pending.GroupID
 	pending.Deadline.ElapsedMs, ok = s.index.ConvertTime(pending.GroupID, deadline)
-	if current.HasFeatureLevel(release.FeatureLevel2) {
-		pending.Deadline.RoutesEpoch = cmp.Or(pending.clientDeadline.routesEpoch, current.RoutesEpoch)
+	if clusterMap.HasFeatureLevel(release.FeatureLevel2) {
+		pending.Deadline.RoutesEpoch = cmp.Or(pending.clientDeadline.routesEpoch, clusterMap.RoutesEpoch)
 	}
 	pending.clientDeadline.limitAttempt(&pending.Command)
 	return ok

@@ -12,7 +12,7 @@ import (
 )
 
 // Below these sizes, storing a value again costs less than a lookup of its key, which shares its messages with the
-// gets, and than a search for its hash. See journal/duplicate-puts.md.
+// gets, and than a search for its hash.
 const (
 	minDuplicateLookupSize = 16 << 10
 	minDuplicateSearchSize = 1 << 20

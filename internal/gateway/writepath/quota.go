@@ -61,12 +61,12 @@ func (s *Service) tryChargeQuota(tenant clustermap.Account, byteCount int) bool 
 }
 
 // countGateways includes those that count as down, because a partitioned one may serve.
-func (s *Service) countGateways(current *clustermap.Map) {
-	if current == nil {
+func (s *Service) countGateways(clusterMap *clustermap.Map) {
+	if clusterMap == nil {
 		return
 	}
 	var count uint64
-	for _, node := range current.Nodes {
+	for _, node := range clusterMap.Nodes {
 		if node.Role == wire.Role_ROLE_GATEWAY && node.State != wire.NodeState_NODE_STATE_REMOVED {
 			count++
 		}

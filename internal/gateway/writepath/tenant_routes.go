@@ -26,34 +26,34 @@ type dividedTenants struct {
 	routes map[uint64]tenantRoutes
 }
 
-func (c *tenantRouteCache) findRoutes(current *clustermap.Map, tenantID uint64) tenantRoutes {
+func (c *tenantRouteCache) findRoutes(clusterMap *clustermap.Map, tenantID uint64) tenantRoutes {
 	divided := c.latest.Load()
-	if divided == nil || divided.source != current {
-		divided = findDividedTenants(current)
+	if divided == nil || divided.source != clusterMap {
+		divided = findDividedTenants(clusterMap)
 		c.latest.Store(divided)
 	}
 	if routes, ok := divided.routes[tenantID]; ok {
 		return routes
 	}
-	groupID := findFirstGroup(current, tenantID)
+	groupID := findFirstGroup(clusterMap, tenantID)
 	return tenantRoutes{uint64(groupID), []uint32{groupID}}
 }
 
-func findFirstGroup(current *clustermap.Map, tenantID uint64) uint32 {
-	return current.FindIndexGroup(wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize), tenantID, nil))
+func findFirstGroup(clusterMap *clustermap.Map, tenantID uint64) uint32 {
+	return clusterMap.FindIndexGroup(wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize), tenantID, nil))
 }
 
-func findDividedTenants(current *clustermap.Map) *dividedTenants {
-	divided := &dividedTenants{current, map[uint64]tenantRoutes{}}
+func findDividedTenants(clusterMap *clustermap.Map) *dividedTenants {
+	divided := &dividedTenants{clusterMap, map[uint64]tenantRoutes{}}
 	var content []byte
-	for _, route := range current.Routes {
+	for _, route := range clusterMap.Routes {
 		if len(route.Start) <= wire.TenantIDSize {
 			continue
 		}
 		tenantID, _ := wire.SplitIndexKey(route.Start)
 		routes, ok := divided.routes[tenantID]
 		if !ok {
-			routes = tenantRoutes{uint64(findFirstGroup(current, tenantID)), current.ListTenantGroups(tenantID)}
+			routes = tenantRoutes{uint64(findFirstGroup(clusterMap, tenantID)), clusterMap.ListTenantGroups(tenantID)}
 		}
 		content = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(content[:0], routes.digest), route.GroupId)
 		content = append(content, route.Start...)
