@@ -23,7 +23,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway/readpath"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/gateway/writepath"
-	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // Defaults of Options.
@@ -73,9 +72,9 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	g.writes = writepath.StartService(g.admitter, g.index, g.storage, cache, g.reads)
 	base.Go(func(ctx context.Context) { broadcast.FollowHandovers(ctx, base.Router) })
 	base.Go(cache.RebalanceContinually)
-	base.Go(g.refreshClocksContinually)
+	base.Repeat(indexclient.ClockRefreshInterval, g.refreshClocks)
 	base.Go(base.Router.SampleUptimesContinually)
-	base.Go(g.index.ReportCommitsContinually)
+	base.Repeat(indexclient.CommitReportInterval, g.index.ReportCommits)
 	base.Go(func(ctx context.Context) {
 		base.Router.KeepRegistered(ctx, base.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {
 			request.Gateway, request.StoreCounts = g.admitter.TakeStats(), g.storage.TakeStoreCounts()
@@ -93,13 +92,11 @@ func (g *Gateway) CheckReadiness() error {
 	return g.admitter.Directory.CheckContact(time.Now())
 }
 
-// refreshClocksContinually lets IssueDeadline cover the groups that no request has used recently.
-func (g *Gateway) refreshClocksContinually(ctx context.Context) {
-	for pace.Sleep(ctx, indexclient.ClockRefreshInterval) {
-		g.index.ReportWallClock() // A gateway that is not ready may still serve.
-		if g.CheckReadiness() == nil {
-			g.index.RefreshClocks()
-		}
+// refreshClocks lets IssueDeadline cover the groups that no request has used recently.
+func (g *Gateway) refreshClocks() {
+	g.index.ReportWallClock() // A gateway that is not ready may still serve.
+	if g.CheckReadiness() == nil {
+		g.index.RefreshClocks()
 	}
 }
 

@@ -37,6 +37,7 @@ var (
 	suggestSpanMethod     = newIndexMethod((*index.Service).SuggestSpan)
 	getGroupStatsMethod   = newIndexMethod((*index.Service).GetGroupStats)
 	getGroupTimeMethod    = newIndexMethod((*index.Service).GetGroupTime)
+	reportClockMethod     = newIndexMethod((*index.Service).ReportClock)
 	executeMethod         = method[*wire.ExecuteRequest, *wire.CommitResponse]{serve: serveExecute, isSentOnce: true}
 	commitMethod          = method[*wire.CommitRequest, *wire.CommitResponse]{serve: serveCommit, isSentOnce: true}
 )

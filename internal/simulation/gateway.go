@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ func startGateway(p *process) {
 	base := &nodebase.Base{
 		Config: nodebase.Config{Logger: p.logger}, Identity: credentials.Identity{NodeID: p.node.id, Domain: p.node.domain},
 		Maps: p.maps, Client: router.Client, Router: router, Registry: prometheus.NewRegistry(),
-		Loop: eventloop.NewStepped(), IsSimulated: true,
+		Loop: eventloop.NewStepped(), SimulateTicks: g.startTicks,
 	}
 	var err error
 	g.core, err = gateway.Start(base, gateway.Options{CacheBytes: pickElement(p.world, []int64{1, 1, 64 << 20})})
@@ -49,6 +50,14 @@ func startGateway(p *process) {
 		return request
 	}
 	p.startCoroutine(func() { p.keepRegistered(buildRequest, func() { onDelivered() }) })
+}
+
+func (g *gatewayProcess) startTicks(interval time.Duration, tick func()) {
+	g.startCoroutine(func() {
+		for g.Sleep(context.Background(), interval) {
+			g.deliverInput(tick)
+		}
+	})
 }
 
 // synchronizeClock advances the synctest bubble's clock, which the gateway reads, to the virtual time.

@@ -56,6 +56,9 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 		sendCommit(c, executeMethod, request.CloneVT(), flattenRequest(request.CloneVT()))
 	case *wire.GetGroupTimeRequest:
 		forwardCall(c, getGroupTimeMethod, request)
+	case *wire.GatewayClock:
+		g.result.EventCounts["gateway clock sent"]++
+		forwardCall(c, reportClockMethod, request)
 	case *wire.ReportCommitsRequest:
 		forwardCall(c, reportCommitsMethod, request)
 	case *wire.StoreBodiesRequest:

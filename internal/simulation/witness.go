@@ -46,9 +46,10 @@ func serveListCommits(server *process, _ *node, _ *wire.Empty) (*wire.WitnessedC
 	return &wire.WitnessedCommits{Positions: server.storage.commits.GetPositions(), Incarnation: server.incarnation}, nil
 }
 
-// serveReportCommits delays its response only briefly, because a simulated crash resets no pending call.
+// serveReportCommits delays its response only briefly, because a simulated crash resets no pending call. It announces
+// no loss, because the gateway would fetch the map in real time.
 func serveReportCommits(server *process, caller *node, request *wire.ReportCommitsRequest) (*wire.MapEpoch, error) {
 	server.control.core.Verifier.RecordReport(caller.id, request.Positions)
 	server.sleepFor(mapRetryDelay)
-	return &wire.MapEpoch{Epoch: server.maps.Get().Epoch}, nil
+	return &wire.MapEpoch{}, nil
 }

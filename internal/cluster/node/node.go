@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // Config is common to all roles.
@@ -51,8 +53,9 @@ type Base struct {
 	Router       *routing.Router
 	Registry     *prometheus.Registry
 	Loop         *eventloop.Loop
-	// IsSimulated disables Go. A simulation steps Loop, and itself delivers the map and the heartbeats.
-	IsSimulated bool
+	// SimulateTicks, unless nil, replaces the timer of Repeat and disables Go, whose tasks wait in real time.
+	// A simulation steps Loop, and itself delivers the map and the heartbeats.
+	SimulateTicks func(interval time.Duration, tick func())
 
 	server  atomic.Pointer[rpc.Server]
 	ctx     context.Context
@@ -125,9 +128,22 @@ func (b *Base) checkFeatureLevel(current *clustermap.Map) {
 
 // Go runs task in the background. Close cancels its context and waits for it.
 func (b *Base) Go(task func(ctx context.Context)) {
-	if !b.IsSimulated {
+	if b.SimulateTicks == nil {
 		b.running.Go(func() { task(b.ctx) })
 	}
+}
+
+// Repeat calls tick, which must not block, after each interval until Close.
+func (b *Base) Repeat(interval time.Duration, tick func()) {
+	if b.SimulateTicks != nil {
+		b.SimulateTicks(interval, tick)
+		return
+	}
+	b.Go(func(ctx context.Context) {
+		for pace.Sleep(ctx, interval) {
+			tick()
+		}
+	})
 }
 
 // Listen binds the node's RPC server, which Close closes. The caller registers its methods and calls Serve.

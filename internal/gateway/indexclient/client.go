@@ -2,13 +2,15 @@
 package indexclient
 
 import (
+	"sync"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/peerhealth"
-	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -21,7 +23,8 @@ type Client struct {
 	leaders          *leaderTracker
 	groupTimes       clocks.GroupTimes
 	reporter         clocks.Reporter
-	positions        commitPositions
+	positions        witness.Positions
+	pendingReports   sync.Map // the set of control nodes with a call of ReportCommits
 	lookups          *eventloop.Batcher[*Lookup]
 	congested        congestedGroups
 	congestedLookups *eventloop.Batcher[*Lookup]
@@ -33,7 +36,6 @@ type Client struct {
 func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, leaders: startLeaderTracker(base)}
 	c.offers.byGroup = map[uint32]groupOffers{}
-	c.positions.byGroup = map[uint32]*wire.CommitPosition{}
 	c.lookups = eventloop.NewBatcher(base.Loop, c.startReadRound)
 	c.congestedLookups = eventloop.NewScheduledBatcher(base.Loop, getCongestedRoundTime, c.startReadRound)
 	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)

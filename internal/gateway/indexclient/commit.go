@@ -58,7 +58,7 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 			deadline = item.deadline
 		}
 	}
-	request.Witnessed = c.positions.getPosition(groupID)
+	request.Witnessed = c.positions.GetPosition(groupID)
 	sentAt := time.Now()
 	done := func(response *wire.CommitResponse, err error) {
 		if err == nil && len(response.Results) != len(request.Submissions) {
@@ -76,7 +76,7 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 }
 
 func (c *Client) finishCommits(groupID uint32, items []*Commit, response *wire.CommitResponse, err error) {
-	c.positions.recordPosition(groupID, response.GetPosition())
+	c.positions.RecordPosition(groupID, response.GetPosition())
 	results := response.GetResults()
 	for _, item := range items {
 		item.err = err

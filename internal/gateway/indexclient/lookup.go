@@ -84,7 +84,7 @@ func (c *Client) startReadRound(lookups []*Lookup) {
 		batch := &lookupBatch{client: c, groupID: groupID, leader: c.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline, startedAt: now}
 		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, 0, len(items))
 		batch.request.CachedHashPrefixes, batch.request.OfferedValues = make([]uint32, 0, len(items)), c.offers.takeOffers(groupID)
-		batch.request.Witnessed = c.positions.getPosition(groupID)
+		batch.request.Witnessed = c.positions.GetPosition(groupID)
 		for _, item := range items {
 			if item.IndexKey != nil {
 				batch.request.Keys = append(batch.request.Keys, item.IndexKey)

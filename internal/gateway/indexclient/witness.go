@@ -2,70 +2,54 @@ package indexclient
 
 import (
 	"context"
-	"maps"
-	"sync"
+	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const (
-	commitReportWait       = 10 * time.Second
-	commitReportRetryDelay = 200 * time.Millisecond
+	commitReportWait = 10 * time.Second
+	// CommitReportInterval separates the calls of ReportCommits.
+	CommitReportInterval = 200 * time.Millisecond
 )
 
-// commitPositions holds, by group id, the newest entry with a write of this gateway.
-type commitPositions struct {
-	mutex   sync.Mutex
-	byGroup map[uint32]*wire.CommitPosition
-}
-
-func (p *commitPositions) getPosition(groupID uint32) *wire.CommitPosition {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.byGroup[groupID]
-}
-
-func (p *commitPositions) copyPositions() map[uint32]*wire.CommitPosition {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return maps.Clone(p.byGroup)
-}
-
-// recordPosition accepts nil.
-func (p *commitPositions) recordPosition(groupID uint32, next *wire.CommitPosition) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if next.IsAfter(p.byGroup[groupID]) {
-		p.byGroup[groupID] = next
+// ReportCommits keeps one report pending at each control node. A node that restarts on an old disk thus learns of this
+// gateway's writes before it serves another gateway. The response announces a declared loss. It does not block.
+func (c *Client) ReportCommits() {
+	current := c.Maps.Get()
+	if !current.HasFeatureLevel(release.FeatureLevel2) {
+		return
 	}
-}
-
-// ReportCommitsContinually keeps one report pending at each control node. A node that restarts on an old disk thus
-// learns of this gateway's writes before it serves another gateway. The response announces a declared loss.
-func (c *Client) ReportCommitsContinually(ctx context.Context) {
-	var pendingNodeIDs sync.Map
-	for pace.Sleep(ctx, commitReportRetryDelay) {
-		current := c.Maps.Get()
-		if !current.HasFeatureLevel(release.FeatureLevel2) {
+	request := &wire.ReportCommitsRequest{Positions: c.positions.CopyPositions(), WaitMs: uint32(commitReportWait.Milliseconds()), MapEpoch: current.Epoch}
+	for _, nodeID := range listControlNodes(current) {
+		if _, isPending := c.pendingReports.LoadOrStore(nodeID, true); isPending {
 			continue
 		}
-		request := &wire.ReportCommitsRequest{Positions: c.positions.copyPositions(), WaitMs: uint32(commitReportWait.Milliseconds()), MapEpoch: current.Epoch}
-		for nodeID, member := range current.Nodes {
-			if member.Role != wire.Role_ROLE_CONTROL || member.State == wire.NodeState_NODE_STATE_REMOVED {
-				continue
-			}
-			if _, isPending := pendingNodeIDs.LoadOrStore(nodeID, true); !isPending {
-				wire.ReportCommits.Start(c.Router.Client, current.GetTarget(nodeID), request, nil, commitReportWait+time.Second,
-					func(response *wire.MapEpoch, _ error) {
-						go func() {
-							defer pendingNodeIDs.Delete(nodeID)
-							_ = c.Router.FetchLaterGeneration(ctx, nodeID, response.GetEpoch()) // The next report repeats it.
-						}()
-					})
-			}
+		wire.ReportCommits.Start(c.Router.Client, current.GetTarget(nodeID), request, nil, commitReportWait+time.Second,
+			func(response *wire.MapEpoch, _ error) { c.finishReport(nodeID, response.GetEpoch()) })
+	}
+}
+
+func (c *Client) finishReport(nodeID uint32, epoch uint64) {
+	if wire.GetGeneration(epoch) <= wire.GetGeneration(c.Maps.Get().Epoch) {
+		c.pendingReports.Delete(nodeID)
+		return
+	}
+	go func() { // The fetch has a timeout, and ends with the client's connections.
+		defer c.pendingReports.Delete(nodeID)
+		_ = c.Router.FetchLaterGeneration(context.Background(), nodeID, epoch) // The next report repeats it.
+	}()
+}
+
+func listControlNodes(current *clustermap.Map) (nodeIDs []uint32) {
+	for nodeID, node := range current.Nodes {
+		if node.Role == wire.Role_ROLE_CONTROL && node.State != wire.NodeState_NODE_STATE_REMOVED {
+			nodeIDs = append(nodeIDs, nodeID)
 		}
 	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
 }

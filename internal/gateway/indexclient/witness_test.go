@@ -48,7 +48,7 @@ func TestGatewayFetchesTheMapOfAControlNodeWithALaterGeneration(t *testing.T) {
 		Epoch: 1, Settings: &wire.Settings{FeatureLevel: release.FeatureLevel2},
 		Nodes: []*wire.Node{{Id: survivor.Identity.NodeID, Role: wire.Role_ROLE_CONTROL, Address: server.Address()}},
 	}))
-	base.Go((&Client{Base: base}).ReportCommitsContinually)
+	base.Repeat(CommitReportInterval, (&Client{Base: base}).ReportCommits)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	_, err = base.Maps.WaitForEpoch(ctx, laterEpoch)
