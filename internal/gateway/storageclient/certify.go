@@ -163,20 +163,20 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 	if err := c.waitForWindows(task, certification, deadline); err != nil {
 		return nil, err
 	}
-	current, upload := c.Maps.Get(), certification.Upload
+	clusterMap, upload := c.Maps.Get(), certification.Upload
 	ref := upload.GetBodyRef()
-	group := current.FindPlacementGroup(ref.StorageID)
+	group := clusterMap.FindPlacementGroup(ref.StorageID)
 	if !ref.GetRedundancy().IsDurable(len(group.GetMembers())) {
 		return nil, errors.New("the cluster has too few storage nodes; start or add some")
 	}
-	certification.Epoch = max(cmp.Or(certification.Epoch, c.settledEpoch.Load()), current.EpochFloor, group.ChangedEpoch)
+	certification.Epoch = max(cmp.Or(certification.Epoch, c.settledEpoch.Load()), clusterMap.EpochFloor, group.ChangedEpoch)
 	round := &storeRound{epoch: certification.Epoch, upload: upload, ref: ref, waiter: task}
 	round.tenantID, round.cacheNodeID = certification.TenantID, selectCacheNode(group.Members, ref)
 	round.results = round.resultArray[:0]
 	if certification.IsDuplicate || certification.IsReverificationOnly {
 		certification.holders, certification.IsDuplicate = slices.Clone(group.Members), false
 	}
-	pendingCount := c.startStores(round, current, group.Members, certification.holders)
+	pendingCount := c.startStores(round, clusterMap, group.Members, certification.holders)
 
 	receipts, cause := make([]*wire.Receipt, 0, ref.GetRedundancy().DurableCount), errTooFewAnswers
 	fullCount := 0
@@ -192,7 +192,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 				break
 			}
 			// A member that was skipped may store the body sooner than a silent one answers.
-			startedIDs := c.startMissingStores(round, group.Members, slices.Concat(selectTargets(nil, current, group.Members), addedIDs), certification.holders)
+			startedIDs := c.startMissingStores(round, group.Members, slices.Concat(selectTargets(nil, clusterMap, group.Members), addedIDs), certification.holders)
 			addedIDs, pendingCount = append(addedIDs, startedIDs...), pendingCount+len(startedIDs)
 			continue
 		}
@@ -211,7 +211,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 		if certification.IsReverificationOnly && result.status == wire.StoreStatus_STORE_STATUS_ABSENT && len(receipts)+pendingCount < cap(receipts) {
 			return nil, ErrTooFewCopies
 		}
-		cause = fmt.Errorf("node %s: %w", current.Nodes[result.nodeID].GetName(), err)
+		cause = fmt.Errorf("node %s: %w", clusterMap.Nodes[result.nodeID].GetName(), err)
 		if slices.Contains(addedIDs, result.nodeID) { // Its failure is no reason to discard the stores in progress.
 			continue
 		}
@@ -233,8 +233,8 @@ func (c *Client) waitForWindows(task *eventloop.Task, certification *Certificati
 	}
 	lane, ref := selectStoreLane(certification.Upload.Size), certification.Upload.GetBodyRef()
 	for delay := minWindowPollDelay; ; delay = min(2*delay, maxWindowPollDelay) {
-		current, now, openCount := c.Maps.Get(), time.Now(), 0
-		targets := selectTargets(make([]uint32, 0, body.MaxMemberCount), current, current.FindPlacementGroup(ref.StorageID).GetMembers())
+		clusterMap, now, openCount := c.Maps.Get(), time.Now(), 0
+		targets := selectTargets(make([]uint32, 0, body.MaxMemberCount), clusterMap, clusterMap.FindPlacementGroup(ref.StorageID).GetMembers())
 		for _, nodeID := range targets {
 			if slices.Contains(certification.holders, nodeID) || c.health.IsWindowOpen(nodeID, lane, now, deadline) {
 				openCount++
@@ -258,17 +258,17 @@ func selectStoreLane(size int) rpc.Lane {
 }
 
 // selectTargets returns the members that are up, in the array of scratch, or all members if too few are up.
-func selectTargets(scratch []uint32, current *clustermap.Map, members []uint32) []uint32 {
+func selectTargets(scratch []uint32, clusterMap *clustermap.Map, members []uint32) []uint32 {
 	// A skipped member needs no report of damage: its return or replacement has a later epoch, and is reconciled.
-	targets := slices.DeleteFunc(append(scratch, members...), func(nodeID uint32) bool { return !current.IsUp(nodeID) })
+	targets := slices.DeleteFunc(append(scratch, members...), func(nodeID uint32) bool { return !clusterMap.IsUp(nodeID) })
 	if !body.Replication.IsDurable(len(targets)) {
 		return members
 	}
 	return targets
 }
 
-func (c *Client) startStores(round *storeRound, current *clustermap.Map, members, holders []uint32) (startedCount int) {
-	targets := selectTargets(make([]uint32, 0, body.MaxMemberCount), current, members)
+func (c *Client) startStores(round *storeRound, clusterMap *clustermap.Map, members, holders []uint32) (startedCount int) {
+	targets := selectTargets(make([]uint32, 0, body.MaxMemberCount), clusterMap, members)
 	round.timing = peerhealth.StoreRound{
 		StartedAt: time.Now(), TransferTime: estimateTransferTime(round.upload.Size),
 		PendingNodeIDs: append(round.targetArray[:0], targets...), HasReverification: len(holders) > 0,

@@ -56,11 +56,11 @@ const epochSettleDelay = 250 * time.Millisecond
 
 func (c *Client) trackSettledEpoch(ctx context.Context) {
 	for {
-		current, err := c.Maps.WaitForEpoch(ctx, c.settledEpoch.Load()+1)
+		clusterMap, err := c.Maps.WaitForEpoch(ctx, c.settledEpoch.Load()+1)
 		if err != nil || !pace.Sleep(ctx, epochSettleDelay) {
 			return
 		}
-		c.settledEpoch.Store(current.Epoch)
+		c.settledEpoch.Store(clusterMap.Epoch)
 	}
 }
 
@@ -76,14 +76,14 @@ type Holders struct {
 func (c *Client) ListHolders(head *wire.Head, isFirstOnly bool) (holders Holders) {
 	ctx, cancel := context.WithTimeout(context.Background(), verifyTimeout)
 	defer cancel()
-	current, id := c.Maps.Get(), head.GetBodyRef().StorageID
-	sources := c.listSources(current, head, rpc.LaneData, verifyTimeout)
+	clusterMap, id := c.Maps.Get(), head.GetBodyRef().StorageID
+	sources := c.listSources(clusterMap, head, rpc.LaneData, verifyTimeout)
 	slices.Sort(sources)
 	responses := make([]*wire.VerifyBodyResponse, len(sources))
 	var calls sync.WaitGroup
 	for index, nodeID := range sources {
 		calls.Go(func() {
-			response, err := wire.VerifyBody.Call(ctx, c.Router.Client, current.GetTarget(nodeID), &wire.VerifyBodyRequest{StorageId: id[:]})
+			response, err := wire.VerifyBody.Call(ctx, c.Router.Client, clusterMap.GetTarget(nodeID), &wire.VerifyBodyRequest{StorageId: id[:]})
 			if err != nil {
 				return
 			}
@@ -95,9 +95,9 @@ func (c *Client) ListHolders(head *wire.Head, isFirstOnly bool) (holders Holders
 	calls.Wait()
 	for index, response := range responses {
 		if response == nil {
-			holders.Unresponsive = append(holders.Unresponsive, current.Nodes[sources[index]])
+			holders.Unresponsive = append(holders.Unresponsive, clusterMap.Nodes[sources[index]])
 		} else if response.IsIntact {
-			holders.Verified = append(holders.Verified, current.Nodes[sources[index]])
+			holders.Verified = append(holders.Verified, clusterMap.Nodes[sources[index]])
 		}
 	}
 	if isFirstOnly && len(holders.Verified) > 0 {

@@ -69,15 +69,15 @@ func (h *Hold) renew() {
 
 // detectRestart reports whether a holder has registered since the previous call.
 func (h *Hold) detectRestart() bool {
-	current, previousEpoch := h.client.Maps.Get(), h.registeredEpoch
-	for _, nodeID := range h.listNodeIDs(current) {
-		h.registeredEpoch = max(h.registeredEpoch, current.Nodes[nodeID].GetRegisteredEpoch())
+	clusterMap, previousEpoch := h.client.Maps.Get(), h.registeredEpoch
+	for _, nodeID := range h.listNodeIDs(clusterMap) {
+		h.registeredEpoch = max(h.registeredEpoch, clusterMap.Nodes[nodeID].GetRegisteredEpoch())
 	}
 	return h.registeredEpoch > previousEpoch
 }
 
-func (h *Hold) listNodeIDs(current *clustermap.Map) []uint32 {
-	group := current.FindPlacementGroup(h.id)
+func (h *Hold) listNodeIDs(clusterMap *clustermap.Map) []uint32 {
+	group := clusterMap.FindPlacementGroup(h.id)
 	return slices.Concat(group.GetMembers(), group.GetPreviousMembers())
 }
 
@@ -99,12 +99,12 @@ func (h *Hold) Release() {
 }
 
 func (h *Hold) sendDuration(duration time.Duration) {
-	current := h.client.Maps.Get()
-	if !current.HasFeatureLevel(release.FeatureLevel2) {
+	clusterMap := h.client.Maps.Get()
+	if !clusterMap.HasFeatureLevel(release.FeatureLevel2) {
 		return
 	}
 	request := &wire.HoldBodyRequest{StorageId: h.id[:], DownloadId: h.downloadID, DurationMs: uint32(duration.Milliseconds())}
-	for _, nodeID := range h.listNodeIDs(current) {
-		wire.HoldBody.Start(h.client.Router.Client, current.GetTarget(nodeID), request, nil, transferTimeout, func(*wire.Empty, error) {})
+	for _, nodeID := range h.listNodeIDs(clusterMap) {
+		wire.HoldBody.Start(h.client.Router.Client, clusterMap.GetTarget(nodeID), request, nil, transferTimeout, func(*wire.Empty, error) {})
 	}
 }

@@ -29,14 +29,14 @@ func selectCacheNode(members []uint32, ref body.Ref) uint32 {
 
 // listSources returns every node that may hold the body, the most promising first. A node is slow if a fetch
 // on lane has waited for maxDelay, and the gateway has read all of its responses.
-func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.Lane, maxDelay time.Duration) []uint32 {
+func (c *Client) listSources(clusterMap *clustermap.Map, head *wire.Head, lane rpc.Lane, maxDelay time.Duration) []uint32 {
 	ref := head.GetBodyRef()
-	group := current.FindPlacementGroup(ref.StorageID)
+	group := clusterMap.FindPlacementGroup(ref.StorageID)
 	cacheNodeID := selectCacheNode(group.GetMembers(), ref)
 	now := time.Now()
 	var ranked []uint64 // each has a rank in its upper half and a node id in its lower half
 	for position, nodeID := range slices.Concat(head.ReceiptNodeIds, group.GetMembers(), group.GetPreviousMembers()) {
-		node := current.Nodes[nodeID]
+		node := clusterMap.Nodes[nodeID]
 		if node == nil || node.State == wire.NodeState_NODE_STATE_REMOVED || slices.ContainsFunc(ranked, func(entry uint64) bool { return uint32(entry) == nodeID }) {
 			continue
 		}
@@ -50,8 +50,8 @@ func (c *Client) listSources(current *clustermap.Map, head *wire.Head, lane rpc.
 		if !slices.Contains(group.GetMembers(), nodeID) {
 			rank |= nonMemberPenalty
 		}
-		isOverdue := c.health.HasOverdueFetch(nodeID, lane, maxDelay, now) && !c.hasUnreadInput(current.GetTarget(nodeID), lane)
-		if !current.IsUp(nodeID) || c.isSlowSource(nodeID) || isOverdue {
+		isOverdue := c.health.HasOverdueFetch(nodeID, lane, maxDelay, now) && !c.hasUnreadInput(clusterMap.GetTarget(nodeID), lane)
+		if !clusterMap.IsUp(nodeID) || c.isSlowSource(nodeID) || isOverdue {
 			rank |= slowPenalty
 		}
 		ranked = append(ranked, rank<<32|uint64(nodeID))
