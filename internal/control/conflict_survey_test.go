@@ -61,5 +61,5 @@ func TestHaltNamesBothHistoriesAndEndsWithTheNewestDisks(t *testing.T) {
 	c.requireStatus(http.StatusOK, http.MethodGet, "/tenants/newest", "")
 	c.requireStatus(http.StatusNotFound, http.MethodGet, "/tenants/restored", "")
 	status := callAdmin[api.Status](c, http.StatusOK, http.MethodGet, "/status", "")
-	require.NotZero(t, wire.GetGeneration(status.Epoch), "the resumed group must not reuse the numbers of the discarded history")
+	require.NotZero(t, wire.GetRecoveryGeneration(status.Epoch), "the resumed group must not reuse the numbers of the discarded history")
 }

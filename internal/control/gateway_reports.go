@@ -65,6 +65,6 @@ func (n *controlNode) receiveCommits(ctx context.Context, call *rpc.Incoming, re
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMs)*time.Millisecond)
 	defer cancel()
 	n.gateways.recordReport(call.Peer.NodeID, cancel)
-	current, _ := n.Maps.WaitForEpoch(ctx, wire.GetGenerationStart(request.MapEpoch)+1<<wire.GenerationEpochShift)
+	current, _ := n.Maps.WaitForEpoch(ctx, wire.GetRecoveryGenerationStart(request.MapEpoch)+1<<wire.RecoveryGenerationEpochShift)
 	return &wire.MapEpoch{Epoch: current.Epoch}, nil
 }

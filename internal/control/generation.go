@@ -21,7 +21,7 @@ func (n *controlNode) announceGenerations(ctx context.Context) {
 	var announced sync.Map // the last generation, by node id
 	for pace.Sleep(ctx, announcementInterval) {
 		current := n.Maps.Get()
-		generation := wire.GetGeneration(current.Epoch)
+		generation := wire.GetRecoveryGeneration(current.Epoch)
 		if generation == 0 || !current.HasFeatureLevel(release.FeatureLevel2) {
 			continue
 		}

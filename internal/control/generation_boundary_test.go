@@ -24,13 +24,13 @@ func TestEpochsOfTenantChangesCrossIntoTheNextGenerationWithoutEffect(t *testing
 	// An accepted rollback continues one generation after the epoch of its evidence.
 	witness := c.startClient("witness", credentials.RoleGateway, 0)
 	registration := witness.NewRegistration(0)
-	registration.HistoryPoint = &wire.HistoryPoint{BranchId: 1, Epoch: 1<<wire.GenerationEpochShift - remainingEpochCount}
+	registration.HistoryPoint = &wire.HistoryPoint{BranchId: 1, Epoch: 1<<wire.RecoveryGenerationEpochShift - remainingEpochCount}
 	_, err := witness.Router.Register(c.newContext(), registration)
 	require.NoError(t, err)
 	c.requireResponse(http.StatusOK, c.signRequest(c.newRequest(http.MethodPost, "/groups/accept-rollback", `{"confirm": true}`)))
 	isSettled := func(status api.Status) bool { return len(status.Problems) == 0 && status.PlacementGroups.Degraded == 0 }
 	status := c.waitForStatus(func(status api.Status) bool { return len(status.Problems) == 0 })
-	require.EqualValues(t, 1, wire.GetGeneration(status.Epoch))
+	require.EqualValues(t, 1, wire.GetRecoveryGeneration(status.Epoch))
 	c.requireStatus(http.StatusOK, http.MethodPatch, "/settings", `{"is_collection_paused": false}`)
 
 	var token string
@@ -42,7 +42,7 @@ func TestEpochsOfTenantChangesCrossIntoTheNextGenerationWithoutEffect(t *testing
 		return err == nil && response.Status == http.StatusOK
 	})
 	status = c.waitForStatus(isSettled)
-	require.EqualValues(t, 2, wire.GetGeneration(status.EpochFloor))
+	require.EqualValues(t, 2, wire.GetRecoveryGeneration(status.EpochFloor))
 	require.Equal(t, remainingEpochCount, status.TenantCount)
 	require.False(t, status.Settings.IsCollectionPaused)
 	require.True(t, c.isGranted(token))

@@ -39,7 +39,7 @@ func (l *LeaderTerm) surveyMemberships(ctx context.Context) (*membershipSurvey, 
 		mutex.Lock()
 		defer mutex.Unlock()
 		isEarlierRelease := current.Nodes[nodeID].MaxFeatureLevel < release.FeatureLevel2 // It reports no epoch.
-		survey.isFrozen[nodeID] = isEarlierRelease || wire.GetGeneration(response.SupervisedEpoch) >= wire.GetGeneration(current.Epoch)
+		survey.isFrozen[nodeID] = isEarlierRelease || wire.GetRecoveryGeneration(response.SupervisedEpoch) >= wire.GetRecoveryGeneration(current.Epoch)
 		for _, reported := range response.Memberships {
 			if reported.Index == 0 {
 				continue

@@ -83,7 +83,7 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 		if !errors.Is(err, incarnation.ErrOutdated) {
 			return err
 		}
-		config.Logger.Warn("starting again with a higher generation, unless that process is running", "reason", err)
+		config.Logger.Warn("starting again with a higher incarnation number, unless that process is running", "reason", err)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func (l *leader) repeatLostDeletions(ctx context.Context) {
 	checkedGenerations, isPurged := map[uint32]uint64{}, map[uint64]bool{} // by group id and by tenant id
 	for pace.Sleep(ctx, tenantCheckInterval) {
 		state := l.GetState()
-		generation := wire.GetGeneration(state.Map.Epoch)
+		generation := wire.GetRecoveryGeneration(state.Map.Epoch)
 		groupIDs := slices.DeleteFunc(state.Map.ListIndexGroups(), func(groupID uint32) bool { return checkedGenerations[groupID] == generation })
 		if len(groupIDs) > 0 && broadcast.CanFindLostPurges(state.Map) {
 			var tenantIDs []uint64

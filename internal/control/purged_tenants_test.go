@@ -35,7 +35,7 @@ func TestTenantWhosePurgeTheRootGroupHasLostIsDeletedAgain(t *testing.T) {
 	})
 	c.waitUntil(func() bool {
 		_, err := c.send(c.newRequest(http.MethodPost, "/catalog/generation", `{"generation": 1}`))
-		return err == nil && wire.GetGeneration(c.gateway.Maps.Get().Epoch) > 0
+		return err == nil && wire.GetRecoveryGeneration(c.gateway.Maps.Get().Epoch) > 0
 	})
 	// A restore succeeds if the group stalls, and the tenant is then deleted again.
 	c.waitUntil(func() bool {

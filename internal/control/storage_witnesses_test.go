@@ -109,14 +109,14 @@ func TestLaterGenerationIsAnnouncedToSilentStorageNodesAndToGateways(t *testing.
 
 	c.waitUntil(func() bool {
 		_, err := c.send(c.newRequest(http.MethodPost, "/catalog/generation", `{"generation": 1}`))
-		return err == nil && wire.GetGeneration(c.gateway.Maps.Get().Epoch) > 0
+		return err == nil && wire.GetRecoveryGeneration(c.gateway.Maps.Get().Epoch) > 0
 	})
 	c.waitUntil(func() bool { return len(epochs) > 0 })
-	require.NotZero(t, wire.GetGeneration(<-epochs))
+	require.NotZero(t, wire.GetRecoveryGeneration(<-epochs))
 	request := &wire.ReportCommitsRequest{MapEpoch: earlier.Epoch, WaitMs: 1 << 30}
 	response, err := wire.ReportCommits.Call(c.newContext(), c.gateway.Client, earlier.GetTarget(c.members[0].config.Credentials.Identity.NodeID), request)
 	require.NoError(t, err)
-	require.NotZero(t, wire.GetGeneration(response.Epoch))
+	require.NotZero(t, wire.GetRecoveryGeneration(response.Epoch))
 }
 
 func serveEmptyCommits(server *rpc.Server, base *node.Base) {

@@ -195,5 +195,5 @@ func TestRollbackOfTheRootGroupIsAcceptedOnlyWithASignature(t *testing.T) {
 	c.requireResponse(http.StatusForbidden, request)
 	c.requireStatus(http.StatusConflict, http.MethodPost, "/groups/confirm-time", `{"time": "2027-01-31T23:59:00Z"}`)
 	c.requireResponse(http.StatusOK, c.signRequest(request))
-	c.waitUntil(func() bool { return wire.GetGeneration(c.gateway.Maps.Get().Epoch) > 0 })
+	c.waitUntil(func() bool { return wire.GetRecoveryGeneration(c.gateway.Maps.Get().Epoch) > 0 })
 }

@@ -13,7 +13,7 @@ import (
 // recordIndexLoss publishes the map of a loss that leaves the root group's history intact.
 func (c *testCluster) recordIndexLoss() {
 	c.publishMap(func(next *clustermap.Map) {
-		next.Epoch += 1 << wire.GenerationEpochShift
+		next.Epoch += 1 << wire.RecoveryGenerationEpochShift
 		next.Settings = &wire.Settings{IsCollectionPaused: true}
 	})
 }

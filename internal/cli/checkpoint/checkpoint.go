@@ -80,7 +80,7 @@ func (p *Progress) applyChange(next change) {
 	if next.Version == 0 {
 		return
 	}
-	if p.LastVersion != 0 && p.LastVersion>>wire.GenerationNumberShift != next.Version>>wire.GenerationNumberShift {
+	if p.LastVersion != 0 && p.LastVersion>>wire.RecoveryGenerationNumberShift != next.Version>>wire.RecoveryGenerationNumberShift {
 		p.MayHaveLostPuts = true
 	}
 	if next.Index >= p.lastIndex {

@@ -87,7 +87,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case request.Method == http.MethodPut:
 		g.putCount.Add(1)
 		g.values[key] = string(value)
-		fmt.Fprintf(writer, `{"version": "%d"}`, g.generation<<wire.GenerationNumberShift+1)
+		fmt.Fprintf(writer, `{"version": "%d"}`, g.generation<<wire.RecoveryGenerationNumberShift+1)
 	default:
 		if _, isStored := g.values[key]; !isStored {
 			writer.Header().Set("X-Certkv-Error", "key_not_found")

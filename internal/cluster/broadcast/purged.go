@@ -15,7 +15,7 @@ import (
 
 // CanFindLostPurges reports whether the root group may have lost the purge of a tenant, and index groups can tell.
 func CanFindLostPurges(current *clustermap.Map) bool {
-	return wire.GetGeneration(current.Epoch) > 0 && current.HasFeatureLevel(release.FeatureLevel2) && current.CheckHistory() == nil
+	return wire.GetRecoveryGeneration(current.Epoch) > 0 && current.HasFeatureLevel(release.FeatureLevel2) && current.CheckHistory() == nil
 }
 
 // FindPurgedTenants returns, for each of groupIDs that answers within timeout, those of tenantIDs that it has purged.

@@ -22,7 +22,7 @@ type memoryCluster struct {
 	now     time.Time
 	maps    *clustermap.Holder
 	running map[string]*Registry // by address
-	// The sign of idStep decides between two incarnations of one generation.
+	// The sign of idStep decides between two incarnations of one number.
 	lastID, idStep uint64
 }
 
@@ -176,11 +176,11 @@ func TestRestoredDomainJoinsAtNewAddresses(t *testing.T) {
 	})
 }
 
-func TestAdmittedGenerationIsNotReused(t *testing.T) {
+func TestAdmittedNumberIsNotReused(t *testing.T) {
 	runWithBothIDOrders(t, 3, 3, func(c *memoryCluster, nodes map[uint32]*Registry) {
 		restarted := c.restartProcess(nodes[1], nodes[1].self.Address)
 		require.NoError(t, runHandshake(restarted, nodes[2]))
-		require.Equal(t, restarted.self.Generation+1, c.restartProcess(restarted, "new-1").self.Generation)
+		require.Equal(t, restarted.self.Number+1, c.restartProcess(restarted, "new-1").self.Number)
 	})
 }
 

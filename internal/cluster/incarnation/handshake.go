@@ -141,7 +141,7 @@ func (r *Registry) handleRefusal(server *credentials.Identity, reply *wire.Greet
 }
 
 // admitControlPeer saves the peer's incarnation before it can rejoin through this node, so that a restart of this
-// node does not readmit its predecessor. It also saves this node's own, whose generation the next start must not reuse.
+// node does not readmit its predecessor. It also saves this node's own, whose number the next start must not reuse.
 func (r *Registry) admitControlPeer(peer *credentials.Identity, greeting *wire.Greeting) error {
 	if err := r.options.Maps.Get().Authorize(*peer); err != nil {
 		return err

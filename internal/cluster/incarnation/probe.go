@@ -43,10 +43,10 @@ func hasMoved(known, claimed *wire.Incarnation) bool {
 	return known != nil && known.Address != claimed.Address
 }
 
-// hasForked reports whether a node had one generation at both of two addresses. Every empty directory has the first.
+// hasForked reports whether a node had one number at both of two addresses. Every empty directory has the first.
 func hasForked(a, b *wire.Incarnation) bool {
-	firstShared := max(a.AddressGeneration, b.AddressGeneration)
-	return firstShared > 1 && firstShared <= min(a.Generation, b.Generation)
+	firstShared := max(a.AddressNumber, b.AddressNumber)
+	return firstShared > 1 && firstShared <= min(a.Number, b.Number)
 }
 
 // sharesMostAddresses reports whether a majority of claimedNodes is at the known addresses.
@@ -76,7 +76,7 @@ func (r *Registry) checkSameCluster(client *credentials.Identity, claimedNodes [
 	knownNodes, conflicts := r.getVector(), make(chan error, len(claimedNodes))
 	moved := slices.DeleteFunc(slices.Clone(claimedNodes), func(claimed *wire.Incarnation) bool { return !hasMoved(knownNodes[claimed.NodeId], claimed) })
 	// Processes in fewer domains have no history of their own. Those that have ended then disqualify no client: if one
-	// outranks a running process, that takes a higher generation.
+	// outranks a running process, that takes a higher number.
 	mayBeCopy := r.countDomains(moved) >= min(minCopyDomainCount, r.countDomains(claimedNodes)/2+1)
 	var probes sync.WaitGroup
 	var forked []*wire.Incarnation

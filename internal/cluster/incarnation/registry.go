@@ -1,7 +1,7 @@
 // Package incarnation keeps each identity to one live process.
 //
 // The root group orders the processes of a storage node or gateway. Control nodes must start without it, so they
-// order theirs by generation, and tell each other the newest ones before any Raft message. See journal/incarnations.md.
+// order theirs by number, and tell each other the newest ones before any Raft message. See journal/incarnations.md.
 package incarnation
 
 import (
@@ -93,7 +93,7 @@ func (r *Registry) getVector() vector { return *r.vector.Load() }
 
 // isNewer orders two incarnations of one control node. Nil is the oldest.
 func isNewer(a, b *wire.Incarnation) bool {
-	return cmp.Or(cmp.Compare(a.GetGeneration(), b.GetGeneration()), cmp.Compare(a.GetId(), b.GetId())) > 0
+	return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetId(), b.GetId())) > 0
 }
 
 // Open starts an incarnation, before the process listens. It fails with rpc.CodeConflict if another process of the
@@ -119,10 +119,10 @@ func Open(options Options) (*Registry, error) {
 	}
 	known := saved.listIncarnations()
 	if r.isControlNode() {
-		r.self.Generation = saved[nodeID].GetGeneration() + 1
-		r.self.AddressGeneration = r.self.Generation
+		r.self.Number = saved[nodeID].GetNumber() + 1
+		r.self.AddressNumber = r.self.Number
 		if previous := saved[nodeID]; previous.GetAddress() == options.Address {
-			r.self.AddressGeneration = previous.GetAddressGeneration()
+			r.self.AddressNumber = previous.GetAddressNumber()
 		}
 		r.self.Id = cmp.Or(options.ID, drawControlID(r.self))
 		known = append(known, r.self)
@@ -134,10 +134,10 @@ func Open(options Options) (*Registry, error) {
 }
 
 // drawControlID makes the first process at an address lose the tie with a restart at the previous one. A restored
-// directory then takes a higher generation, and leaves no fork that would count against a later restore.
+// directory then takes a higher number, and leaves no fork that would count against a later restore.
 func drawControlID(self *wire.Incarnation) uint64 {
 	const restartBit = 1 << 63
-	if self.AddressGeneration == self.Generation {
+	if self.AddressNumber == self.Number {
 		return rand.Uint64() &^ restartBit
 	}
 	return rand.Uint64() | restartBit
@@ -228,12 +228,12 @@ func (r *Registry) getLeaderlessDuration() time.Duration {
 // explainSuccessor distinguishes a replacement of this process from a start that it has forgotten, or that only a
 // minority admitted. Both outcomes are safe, because a new incarnation rejoins.
 func (r *Registry) explainSuccessor(successor *wire.Incarnation) error {
-	// A directory that this process has replaced can reach any generation by restarts, but keeps its AddressGeneration.
-	isRestartedPredecessor := successor.AddressGeneration <= r.self.AddressGeneration && successor.Generation > successor.AddressGeneration
+	// A directory that this process has replaced can reach any number by restarts, but keeps its AddressNumber.
+	isRestartedPredecessor := successor.AddressNumber <= r.self.AddressNumber && successor.Number > successor.AddressNumber
 	if hasMoved(r.self, successor) && !isRestartedPredecessor && r.wasConfirmed() && !r.isConfirmed() {
 		return newSupersededError(r.options.Identity.Name, r.self.Id, successor.Address)
 	}
-	return fmt.Errorf("%w: generation %d at %s", ErrOutdated, successor.Generation, successor.Address)
+	return fmt.Errorf("%w: incarnation number %d at %s", ErrOutdated, successor.Number, successor.Address)
 }
 
 // mergeIncarnations adopts those of incarnations that are newer than the known ones.

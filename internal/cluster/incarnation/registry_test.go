@@ -181,7 +181,7 @@ func TestOnlyProcessWithRootContactOutlastsNewerIncarnation(t *testing.T) {
 	requireConflict(t, c.Err(), "superseded")
 }
 
-func TestEmptyDirectoryOvertakesTheGenerationOfStoppedProcess(t *testing.T) {
+func TestEmptyDirectoryOvertakesTheNumberOfStoppedProcess(t *testing.T) {
 	f := newFixture(t)
 	a, _, c := f.startControlNodes()
 	second := c.startCopy()
@@ -286,5 +286,5 @@ func TestForeignFileIsRefusedAndDamagedFileIsIgnored(t *testing.T) {
 	require.NoError(t, os.Truncate(filepath.Join(directory, FileName), 30))
 	registry, err := f.openRegistry(a.credentials, directory)
 	require.NoError(t, err)
-	require.EqualValues(t, 1, registry.self.Generation)
+	require.EqualValues(t, 1, registry.self.Number)
 }

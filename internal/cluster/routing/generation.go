@@ -11,7 +11,7 @@ import (
 // node's map, so a copy of the cluster cannot supply its own.
 func (r *Router) FetchLaterGeneration(ctx context.Context, nodeID uint32, epoch uint64) error {
 	current := r.Maps.Get()
-	if wire.GetGeneration(epoch) <= wire.GetGeneration(current.Epoch) {
+	if wire.GetRecoveryGeneration(epoch) <= wire.GetRecoveryGeneration(current.Epoch) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, firstPollSlack)

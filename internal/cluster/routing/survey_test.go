@@ -93,7 +93,7 @@ func requireSurveyResults(t *testing.T, router *Router, isAcknowledgementExpecte
 
 func TestSurveysCountOneProcessOfAReplacedNode(t *testing.T) {
 	voters := []uint64{1, 2, 3}
-	replaced, successor := &wire.Incarnation{NodeId: 1, Generation: 1}, &wire.Incarnation{NodeId: 1, Generation: 2}
+	replaced, successor := &wire.Incarnation{NodeId: 1, Number: 1}, &wire.Incarnation{NodeId: 1, Number: 2}
 	for name, test := range map[string]struct {
 		responder, knownByPeer      *wire.Incarnation
 		rejoinedGroupIDs            []uint32

@@ -21,19 +21,19 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// One process of a node. Those of a control node are ordered by generation, and then by id.
+// One process of a node. Those of a control node are ordered by number, and then by id.
 type Incarnation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Node.incarnation.
 	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	// One more than the highest that the process found in its directory. 0 in other roles than control.
-	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	Address    string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	// The generation since which the node has had this address.
-	AddressGeneration uint64 `protobuf:"varint,5,opt,name=address_generation,json=addressGeneration,proto3" json:"address_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Number  uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// The number since which the node has had this address.
+	AddressNumber uint64 `protobuf:"varint,5,opt,name=address_number,json=addressNumber,proto3" json:"address_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -80,9 +80,9 @@ func (x *Incarnation) GetId() uint64 {
 	return 0
 }
 
-func (x *Incarnation) GetGeneration() uint64 {
+func (x *Incarnation) GetNumber() uint64 {
 	if x != nil {
-		return x.Generation
+		return x.Number
 	}
 	return 0
 }
@@ -94,9 +94,9 @@ func (x *Incarnation) GetAddress() string {
 	return ""
 }
 
-func (x *Incarnation) GetAddressGeneration() uint64 {
+func (x *Incarnation) GetAddressNumber() uint64 {
 	if x != nil {
-		return x.AddressGeneration
+		return x.AddressNumber
 	}
 	return 0
 }
@@ -195,15 +195,13 @@ var File_internal_cluster_wire_incarnation_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/wire/incarnation.proto\x12\x06certkv\"\x9f\x01\n" +
+	"'internal/cluster/wire/incarnation.proto\x12\x06certkv\"\x8f\x01\n" +
 	"\vIncarnation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\x12-\n" +
-	"\x12address_generation\x18\x05 \x01(\x04R\x11addressGeneration\"\x9f\x02\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12%\n" +
+	"\x0eaddress_number\x18\x05 \x01(\x04R\raddressNumber\"\x9f\x02\n" +
 	"\bGreeting\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.certkv.IncarnationR\x06sender\x128\n" +
 	"\rcontrol_nodes\x18\x02 \x03(\v2\x13.certkv.IncarnationR\fcontrolNodes\x12\x18\n" +

@@ -28,9 +28,9 @@ func (m *Incarnation) CloneVT() *Incarnation {
 	r := new(Incarnation)
 	r.NodeId = m.NodeId
 	r.Id = m.Id
-	r.Generation = m.Generation
+	r.Number = m.Number
 	r.Address = m.Address
-	r.AddressGeneration = m.AddressGeneration
+	r.AddressNumber = m.AddressNumber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -82,13 +82,13 @@ func (this *Incarnation) EqualVT(that *Incarnation) bool {
 	if this.Id != that.Id {
 		return false
 	}
-	if this.Generation != that.Generation {
+	if this.Number != that.Number {
 		return false
 	}
 	if this.Address != that.Address {
 		return false
 	}
-	if this.AddressGeneration != that.AddressGeneration {
+	if this.AddressNumber != that.AddressNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -179,8 +179,8 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AddressGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressGeneration))
+	if m.AddressNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressNumber))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -191,8 +191,8 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -316,15 +316,15 @@ func (m *Incarnation) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 9
 	}
-	if m.Generation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	if m.Number != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
 	}
 	l = len(m.Address)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AddressGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddressGeneration))
+	if m.AddressNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddressNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -432,9 +432,9 @@ func (m *Incarnation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
 			}
-			m.Generation = 0
+			m.Number = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -444,7 +444,7 @@ func (m *Incarnation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
+				m.Number |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -483,9 +483,9 @@ func (m *Incarnation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddressGeneration", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressNumber", wireType)
 			}
-			m.AddressGeneration = 0
+			m.AddressNumber = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -495,7 +495,7 @@ func (m *Incarnation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AddressGeneration |= uint64(b&0x7F) << shift
+				m.AddressNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -827,9 +827,9 @@ func (m *Incarnation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
 			}
-			m.Generation = 0
+			m.Number = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -839,7 +839,7 @@ func (m *Incarnation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
+				m.Number |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -882,9 +882,9 @@ func (m *Incarnation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddressGeneration", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressNumber", wireType)
 			}
-			m.AddressGeneration = 0
+			m.AddressNumber = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -894,7 +894,7 @@ func (m *Incarnation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AddressGeneration |= uint64(b&0x7F) << shift
+				m.AddressNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

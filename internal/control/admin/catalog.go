@@ -25,7 +25,7 @@ func getCatalog(c *call) (int, any, error) {
 	})
 	encoded, err := directory.MarshalVT()
 	return http.StatusOK, api.Catalog{
-		ClusterID: c.credentials.Identity.ClusterID.String(), Generation: wire.GetGeneration(c.state.Map.Epoch),
+		ClusterID: c.credentials.Identity.ClusterID.String(), Generation: wire.GetRecoveryGeneration(c.state.Map.Epoch),
 		Settings: describeSettings(c.state.Map.Settings), Directory: encoded,
 	}, err
 }

@@ -53,8 +53,8 @@ func (g *group) checkOwnership() error {
 	floor, moveNumber := summary.EpochFloor, summary.Ownership.GetMove().GetNumber()
 	// The first fence of a generation can arrive before its map.
 	current := g.service.options.Maps.Get()
-	if wire.GetGeneration(floor) > wire.GetGeneration(current.Epoch) ||
-		moveNumber>>wire.GenerationNumberShift < current.Groups[g.id].GetRequiredGeneration() {
+	if wire.GetRecoveryGeneration(floor) > wire.GetRecoveryGeneration(current.Epoch) ||
+		moveNumber>>wire.RecoveryGenerationNumberShift < current.Groups[g.id].GetRequiredGeneration() {
 		return rpc.Errorf(rpc.CodeUnavailable, "group %d waits for a route repair", g.id)
 	}
 	return nil

@@ -44,13 +44,13 @@ func TestUnverifiedNodeRefusesRequests(t *testing.T) {
 func TestRestoredGroupRefusesRequestsUntilRouteRepair(t *testing.T) {
 	h := newHarness(t)
 	h.putKeys("key")
-	h.raiseFloor(firstGroup, 1<<wire.GenerationEpochShift)
+	h.raiseFloor(firstGroup, 1<<wire.RecoveryGenerationEpochShift)
 	h.requireRequestsRefused("waits for a route repair")
 	h.publishMap(func(next *clustermap.Map) {
-		next.Epoch = 1 << wire.GenerationEpochShift
+		next.Epoch = 1 << wire.RecoveryGenerationEpochShift
 		next.Groups = map[uint32]*wire.Group{firstGroup: {Id: firstGroup, RequiredGeneration: 1}}
 	})
-	repair := &wire.RepairGroupRequest{GroupId: firstGroup, Number: 1 << wire.GenerationNumberShift}
+	repair := &wire.RepairGroupRequest{GroupId: firstGroup, Number: 1 << wire.RecoveryGenerationNumberShift}
 	sealed := call(h, h.service.RepairGroup, repair)
 	h.requireRequestsRefused("waits for a route repair")
 

@@ -21,7 +21,7 @@ func (h *harness) suspendGroup(groupID uint32) {
 
 // endSuspension assigns to the group what it claims.
 func (h *harness) endSuspension(groupID uint32) {
-	repair := &wire.RepairGroupRequest{GroupId: groupID, Number: 1 << wire.GenerationNumberShift}
+	repair := &wire.RepairGroupRequest{GroupId: groupID, Number: 1 << wire.RecoveryGenerationNumberShift}
 	repair.Assignment = &wire.SpanAssignment{Spans: call(h, h.service.RepairGroup, repair).Spans}
 	call(h, h.service.RepairGroup, repair)
 }

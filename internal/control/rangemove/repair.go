@@ -68,7 +68,7 @@ func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error 
 }
 
 func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
-	generationStart := d.record.Number >> wire.GenerationNumberShift << wire.GenerationNumberShift
+	generationStart := d.record.Number >> wire.RecoveryGenerationNumberShift << wire.RecoveryGenerationNumberShift
 	number := max(d.record.Number+numberIncrement, generationStart|uint64(uint32(d.options.Clock.Now().Unix()))<<numberTimeShift)
 	interrupted := d.record.InterruptedMove
 	d.record = &wire.MoveRecord{Number: number, UnownedSpans: d.record.UnownedSpans, StrayHeads: d.record.StrayHeads, IsWithoutLoss: d.record.IsWithoutLoss}

@@ -13,7 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/control/index"
 )
 
-const firstRepairNumber = 1 << wire.GenerationNumberShift
+const firstRepairNumber = 1 << wire.RecoveryGenerationNumberShift
 
 func (e *environment) RepairGroup(ctx context.Context, request *wire.RepairGroupRequest) (*wire.RepairGroupResponse, error) {
 	return callGroup(ctx, e, (*index.Service).RepairGroup, request)
@@ -23,7 +23,7 @@ func (e *environment) startGeneration(ctx context.Context) error {
 	state, err := (&wire.MoveRecord{Number: firstRepairNumber}).MarshalVT()
 	revision, _, loadErr := e.LoadMoveState(ctx)
 	next := *e.Maps.Get()
-	next.Epoch += 1 << wire.GenerationEpochShift
+	next.Epoch += 1 << wire.RecoveryGenerationEpochShift
 	next.Settings = &wire.Settings{IsCollectionPaused: true, FeatureLevel: next.Settings.GetFeatureLevel()}
 	defer e.Maps.Publish(&next)
 	return errors.Join(err, loadErr, e.SaveMoveState(ctx, revision, state, nil))
@@ -103,7 +103,7 @@ func TestRepairForARestoreRecordsTheLossOfASuspendedGroup(t *testing.T) {
 
 	mover := e.newMover(Policy{})
 	require.ErrorIs(t, mover.ResumeMove(e.ctx), errRepairIncomplete)
-	require.EqualValues(t, 1, wire.GetGeneration(e.Maps.Get().Epoch))
+	require.EqualValues(t, 1, wire.GetRecoveryGeneration(e.Maps.Get().Epoch))
 	require.NoError(t, mover.ResumeMove(e.ctx))
 	require.True(t, e.isOwner(t, firstGroup, makeKey(0)))
 }

@@ -16,7 +16,7 @@ const (
 	// groupIDsPerGeneration exceeds MaxIndexGroups.
 	groupIDsPerGeneration = 1000
 	// MaxLossEpoch is the last epoch at which a loss may be declared. A replica id has 32 bits for an epoch.
-	MaxLossEpoch = math.MaxUint32 - 16<<wire.GenerationEpochShift
+	MaxLossEpoch = math.MaxUint32 - 16<<wire.RecoveryGenerationEpochShift
 )
 
 // NewLossCommand returns the command that removes the control nodes nodeIDs and starts a generation.
@@ -39,11 +39,11 @@ func (t *transaction) startGeneration() {
 	if t.Map.History == nil {
 		return // The entry has format 1.
 	}
-	generation := wire.GetGeneration(t.Map.Epoch)
+	generation := wire.GetRecoveryGeneration(t.Map.Epoch)
 	t.Header.MinGroupId = uint32(generation * groupIDsPerGeneration)
 	t.Header.LastTenantSerial = max(t.Header.LastTenantSerial, generation<<generationTenantShift)
 	t.Header.TenantVersion = max(t.Header.TenantVersion, generation<<generationTenantShift)
-	t.requestRouteRepair(generation<<wire.GenerationNumberShift, false)
+	t.requestRouteRepair(generation<<wire.RecoveryGenerationNumberShift, false)
 	for groupID := range t.Map.Groups {
 		t.editGroup(groupID).IsUnconfirmed = groupID != clustermap.RootGroupID
 	}
@@ -74,18 +74,18 @@ func (s *State) findUnroutedMove() *wire.MoveRecord {
 // a route repair is enough, which does not use up a generation.
 func (t *transaction) raiseGeneration(generation uint64) error {
 	var lastMove wire.MoveRecord
-	switch limit, err := wire.GetGeneration(MaxLossEpoch), lastMove.UnmarshalVT(t.Moves.State); {
+	switch limit, err := wire.GetRecoveryGeneration(MaxLossEpoch), lastMove.UnmarshalVT(t.Moves.State); {
 	case err != nil:
 		return Refuse(ReasonConflict, "the record of the last range move is unreadable: %v", err)
 	case generation > limit:
 		return Refuse(ReasonInvalid, "generation is %d; the limit is %d", generation, limit)
 	case t.Map.History.GetMismatch() != nil:
 		return Refuse(ReasonConflict, "the control nodes have lost a part of their history; see `certkv status`")
-	case generation > wire.GetGeneration(t.Map.Epoch):
-		t.editMap().Epoch = generation << wire.GenerationEpochShift
+	case generation > wire.GetRecoveryGeneration(t.Map.Epoch):
+		t.editMap().Epoch = generation << wire.RecoveryGenerationEpochShift
 	}
 	t.requestFence()
-	t.requestRouteRepair(max(lastMove.Number+1, generation<<wire.GenerationNumberShift), !lastMove.IsRepairPending() || lastMove.IsWithoutLoss)
+	t.requestRouteRepair(max(lastMove.Number+1, generation<<wire.RecoveryGenerationNumberShift), !lastMove.IsRepairPending() || lastMove.IsWithoutLoss)
 	return nil
 }
 

@@ -56,7 +56,7 @@ func (t *transaction) acceptLostEntries(loss *RecordLoss) {
 		// A restored root group lacks the floors by which it could tell which other groups are restored.
 		isRestored := t.Map.History.GetMismatch() != nil || slices.Contains(loss.RestoredGroupIds, groupID)
 		if isRestored { // No loss entry of its own suspends the group.
-			t.editGroup(groupID).RequiredGeneration = wire.GetGeneration(t.Map.Epoch)
+			t.editGroup(groupID).RequiredGeneration = wire.GetRecoveryGeneration(t.Map.Epoch)
 		}
 		if isRestored || slices.ContainsFunc(ListReplicaNodes(t.Map.Groups[groupID].ReplicaIds), isLost) {
 			t.restartGroupHistory(groupID)

@@ -66,7 +66,7 @@ func (s *Scheduler) mayHaveUnassignedCopies(nodeID uint32) bool {
 // after a loss of entries, without having reported them.
 func (s *Scheduler) lacksInventoryOfGeneration(nodeID uint32) bool {
 	node := s.nodesByID[nodeID]
-	return node != nil && node.isStorage() && node.inventoryPoint.GetEpoch() < wire.GetGenerationStart(s.state.Map.Epoch)
+	return node != nil && node.isStorage() && node.inventoryPoint.GetEpoch() < wire.GetRecoveryGenerationStart(s.state.Map.Epoch)
 }
 
 // getConfirmationFloor returns the lowest floor of a pass that started in this term, after the member's last known

@@ -34,7 +34,7 @@ func (c *Client) ReportCommits() {
 }
 
 func (c *Client) finishReport(nodeID uint32, epoch uint64) {
-	if wire.GetGeneration(epoch) <= wire.GetGeneration(c.Maps.Get().Epoch) {
+	if wire.GetRecoveryGeneration(epoch) <= wire.GetRecoveryGeneration(c.Maps.Get().Epoch) {
 		c.pendingReports.Delete(nodeID)
 		return
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 func TestGatewayFetchesTheMapOfAControlNodeWithALaterGeneration(t *testing.T) {
-	const laterEpoch = 1 << wire.GenerationEpochShift
+	const laterEpoch = 1 << wire.RecoveryGenerationEpochShift
 	authority, err := credentials.NewAuthority(nil)
 	require.NoError(t, err)
 	survivor, err := authority.Issue("survivor", credentials.RoleControl, "domain")

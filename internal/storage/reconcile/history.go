@@ -52,7 +52,7 @@ func (r *Reconciler) GetSavedEpoch() uint64 { return r.config.History.GetPoint()
 // getHistoryStartEpoch returns an epoch that separates current from the maps before the last loss of entries in any
 // group. A loss in an index group keeps the root group's branches, but every loss starts a generation.
 func getHistoryStartEpoch(current *clustermap.Map) uint64 {
-	epoch := wire.GetGenerationStart(current.Epoch)
+	epoch := wire.GetRecoveryGenerationStart(current.Epoch)
 	if branches := current.History.GetBranches(); len(branches) > 0 {
 		return max(epoch, branches[0].StartEpoch)
 	}

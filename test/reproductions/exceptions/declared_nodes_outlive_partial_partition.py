@@ -1,4 +1,4 @@
-"""Control nodes c1 and c2 are declared lost behind a partition, which then ends for some nodes, but not for them.
+"""Control nodes c1 and c2 are declared lost, and s1, s2 and g1 falsely named as stopped, behind a partition that then ends for some nodes, but not for them.
 
 In one round the storage nodes reach the survivor again, and in another the gateway of the lost side does. Fails if a write that
 this gateway acknowledges 15 s later is lost. Needs nft.
@@ -29,7 +29,7 @@ def run_round(reconnected_names):
         separate_from_survivors(cluster, *remote_names)
         time.sleep(6)
         require_setup(wait_until(lambda: cluster.run_command("group", "declare-lost", "--dir", cluster.secrets_directory, "--yes", "c1", "c2",
-                                                             "--endpoints", f"http://{cluster.get_address('g0')}", check=False), 20),
+                                                             "--stopped", "s1,s2,g1", "--endpoints", f"http://{cluster.get_address('g0')}", check=False), 20),
                       "the declaration was refused for 20 s")
         separate_from_survivors(cluster, *[name for name in remote_names if name not in reconnected_names])
         time.sleep(15)
