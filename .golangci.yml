@@ -57,6 +57,8 @@ linters:
     rules:
       - path: _test\.go
         linters: [funlen, gocognit]
+      - path: test/stresstool/ # A failed call shows in the reply or the timeline.
+        linters: [errcheck, funlen, gocognit]
 
 formatters:
   enable:

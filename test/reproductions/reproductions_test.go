@@ -42,8 +42,11 @@ var exclusiveScripts = []string{
 	"kb30_starved_gateway_fails_late", "pipelining_expires_requests", "result_table_blocks_other_tenants",
 }
 
+// loadDirectory holds the scripts that saturate several cores. They run one at a time, and only with -scripts all.
+const loadDirectory = "load"
+
 // progressDirectories hold the scripts whose faults cost time. The other directories are about correctness.
-var progressDirectories = []string{"availability", "repair"}
+var progressDirectories = []string{"availability", "repair", loadDirectory}
 
 // additionalCorrectnessScripts are in progressDirectories, but fail on deleted data or a wrong answer too.
 var additionalCorrectnessScripts = []string{
@@ -59,6 +62,10 @@ func isCorrectnessScript(t *testing.T, path string) bool {
 		return slices.Contains(additionalCorrectnessScripts, name)
 	}
 	return !slices.Contains(exclusiveScripts, name) && !strings.Contains(readText(t, path), "Probes(")
+}
+
+func isExclusiveScript(path string) bool {
+	return filepath.Dir(path) == loadDirectory || slices.Contains(exclusiveScripts, getScriptName(path))
 }
 
 func getScriptName(path string) string { return strings.TrimSuffix(filepath.Base(path), ".py") }
@@ -114,6 +121,9 @@ func TestScripts(t *testing.T) {
 	require.Contains(t, []string{"open", "correctness", "all"}, *selection)
 	environment, expectedFailures := buildEnvironment(t), listExpectedFailures(t)
 	paths := slices.DeleteFunc(listScripts(t), func(path string) bool {
+		if filepath.Dir(path) == loadDirectory {
+			return *selection != "all"
+		}
 		isSelected := *selection == "all" || slices.Contains(expectedFailures, getScriptName(path)) ||
 			*selection == "correctness" && isCorrectnessScript(t, path)
 		return !isSelected
@@ -125,7 +135,7 @@ func TestScripts(t *testing.T) {
 		scripts.SetLimit(*jobCount)
 		for _, path := range paths {
 			name := getScriptName(path)
-			if slices.Contains(exclusiveScripts, name) {
+			if isExclusiveScript(path) {
 				exclusivePaths <- path
 				continue
 			}
@@ -147,7 +157,7 @@ func TestScripts(t *testing.T) {
 			name := getScriptName(path)
 			t.Run(name, func(t *testing.T) {
 				result := runScript(t, path, environment)
-				if !result.hasVerdict() && slices.Contains(exclusiveScripts, name) {
+				if !result.hasVerdict() && isExclusiveScript(path) {
 					t.Logf("the script runs again: %s", result.lastLine)
 					result = runScript(t, path, environment)
 				}
