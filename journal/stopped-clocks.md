@@ -31,7 +31,9 @@ Both pass now. No real machine was suspended or paused.
 
 - The voters' samples are extrapolated with the monotonic clock, so after a pause the median is old for up to 300 ms. A sample is now unusable if its probe preceded a step forward of the local wall clock.
 - The gateways' samples are extrapolated too. They agreed with the stopped clock, and so *refuted* the voters' right time. Refusing only the keys in doubt until the next sample would have made a real step of the clocks prolong TTLs for 5 s, so requests with an expiry wait for that sample.
-- A root leader that restarted during the pause has no earlier uptime to compare. The gateway then asks the other replicas before it sends a change.
+- A source's first reply has nothing to be compared with. The first version took that for "no pause", and only asked the root group's other replicas before an admin change.
+  An independent test broke it twice: with a rolling restart of the control nodes during the pause (2 of 2 runs), and with a move to a new group (1 of 3).
+  A request now waits until a source that was known at its arrival has answered after that first reply. Refusing it instead would fail requests at every restart of a control node.
 
 ## Every use of elapsed time
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -67,9 +68,11 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 			}
 		}
 		time.Sleep(routing.RetryDelay)
-		if pauseErr := o.CheckPause(); pauseErr != nil && !mayHaveApplied {
-			return nil, pauseErr
-		} else if pauseErr != nil || !time.Now().Before(deadline) {
+		isPaused := errors.Is(o.CheckPause(), inflight.ErrPaused)
+		if isPaused && !mayHaveApplied {
+			return nil, inflight.ErrPaused
+		}
+		if isPaused || !time.Now().Before(deadline) {
 			return nil, apierror.NewWriteFailure(mayHaveApplied, fmt.Errorf("the root group did not answer: %w", err))
 		}
 	}

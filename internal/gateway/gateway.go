@@ -64,6 +64,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 		MemoryBudgetBytes: cmp.Or(options.MemoryBudgetBytes, DefaultMemoryBudgetBytes),
 		RuntimeDirectory:  options.RuntimeDirectory,
 		OnRetry:           g.index.RequestWallClockReport,
+		SampleClocks:      g.index.SampleAllClocks,
 	})
 	if err != nil {
 		return nil, err

@@ -61,6 +61,8 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 		forwardCall(c, reportClockMethod, request)
 	case *wire.ReportCommitsRequest:
 		forwardCall(c, reportCommitsMethod, request)
+	case *wire.AdminRequest: // The simulated gateway sends no admin request but that for the time.
+		forwardCall(c, newBlockingMethod(serveUptime), request)
 	case *wire.StoreBodiesRequest:
 		c.sendStore(request, attachment)
 	case *wire.FetchBodiesRequest:
@@ -72,6 +74,11 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 	default:
 		panic(fmt.Sprintf("the simulation has no method for the gateway's request %T", request))
 	}
+}
+
+// serveUptime counts from the start of the simulation, because only the differences within one process matter.
+func serveUptime(server *process, _ *node, _ *wire.AdminRequest) (*wire.AdminResponse, error) {
+	return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: server.incarnation, UptimeMs: server.getElapsed().Milliseconds()}}, nil
 }
 
 func forwardCall[Q message[Q], R interface {

@@ -217,7 +217,11 @@ var removedSafeguards = []struct {
 	},
 	{
 		"pause of a gateway", "gateway", "TestRequestFromBeforeAPauseOfTheMachineIsRefused",
-		substitution{"gateway/inflight/request.go", "return errPaused", "return nil"},
+		substitution{"gateway/inflight/pause.go", "return ErrPaused", "return nil"},
+	},
+	{
+		"first reply after a pause", "gateway", "TestRestartedRootLeaderHidesNoPause",
+		substitution{"gateway/inflight/pause.go", "case isConclusive:", "case isConclusive || true:"},
 	},
 	{
 		"confirmation of tokens before a pause", "gateway/tenants", "TestConfirmationFromBeforeAPauseIsVoid",

@@ -18,13 +18,16 @@ type Source struct{ GroupID, NodeID uint32 }
 // advanced further than the monotonic clock since an earlier request. No wall clock is involved, so no step of one
 // looks like a pause. The zero value is ready, and safe for concurrent use.
 type PauseDetector struct {
-	detectedAt atomic.Pointer[time.Time] // of the last pause
-	suspended  atomic.Int64              // the last Local.Suspended that was recorded
+	detectedAt  atomic.Pointer[time.Time] // of the last pause
+	newSourceAt atomic.Pointer[time.Time] // when the last reply arrived that had no baseline
+	suspended   atomic.Int64              // the last Local.Suspended that was recorded
 
 	mutex sync.Mutex
 	// missed is the sum of the detected pauses.
 	missed    time.Duration
 	baselines map[Source]baseline
+	// firstReplyAt is when the first baseline of any source arrived.
+	firstReplyAt time.Time
 }
 
 // baseline states that a Source showed at most elapsed at the instant sentAt, when missed had been detected.
@@ -33,31 +36,57 @@ type baseline struct {
 	elapsed   time.Duration
 	sentAt    time.Time
 	missed    time.Duration
+	// The replies of this process or group have been compared from coveredSince to sentAt.
+	coveredSince time.Time
 }
 
 // RecordReply takes the elapsed time in the reply to a request from sentAt. processID is 0 for a group.
-// It reports false if the source has no earlier reply to compare it with.
-func (d *PauseDetector) RecordReply(source Source, processID uint64, elapsed time.Duration, sentAt time.Time, local Local) (isCompared bool) {
+func (d *PauseDetector) RecordReply(source Source, processID uint64, elapsed time.Duration, sentAt time.Time, local Local) {
 	d.recordSuspension(local)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.baselines == nil {
-		d.baselines = map[Source]baseline{}
+		d.baselines, d.firstReplyAt = map[Source]baseline{}, local.Now
 	}
 	previous, ok := d.baselines[source]
-	isCompared = ok && previous.processID == processID
-	if isCompared {
+	if ok && previous.processID == processID {
 		age := local.Now.Sub(previous.sentAt) + d.missed - previous.missed
-		excess := elapsed - previous.elapsed - age
-		if excess > maxUndetectedPause+age/driftPeriodMs {
+		if excess := elapsed - previous.elapsed - age; excess > maxUndetectedPause+age/driftPeriodMs {
 			d.recordPause(excess, local.Now)
 		}
+	} else {
+		previous = baseline{coveredSince: local.Now}
+		advanceTime(&d.newSourceAt, local.Now)
 	}
 	// A reply that was on its way during a pause would be taken for evidence of another one.
-	if !d.WasDetectedSince(sentAt) {
-		d.baselines[source] = baseline{processID, elapsed, sentAt, d.missed}
+	if !d.WasDetectedSince(sentAt) && !sentAt.Before(previous.sentAt) {
+		d.baselines[source] = baseline{processID, elapsed, sentAt, d.missed, previous.coveredSince}
 	}
-	return isCompared
+}
+
+// IsConclusiveSince reports whether the replies so far would have shown a pause after instant. The first reply of a
+// source shows none, so a source that is known since before instant must have answered a request that followed it.
+// Nothing can show a pause before the first reply of all.
+func (d *PauseDetector) IsConclusiveSince(instant time.Time) bool {
+	newSourceAt := d.newSourceAt.Load()
+	if newSourceAt == nil || !newSourceAt.After(instant) {
+		return true
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, known := range d.baselines {
+		if !known.coveredSince.After(instant) && !known.sentAt.Before(*newSourceAt) {
+			return true
+		}
+	}
+	return instant.Before(d.firstReplyAt)
+}
+
+// advanceTime requires the mutex.
+func advanceTime(latest *atomic.Pointer[time.Time], instant time.Time) {
+	if previous := latest.Load(); previous == nil || previous.Before(instant) {
+		latest.Store(&instant)
+	}
 }
 
 func (d *PauseDetector) recordSuspension(local Local) {
@@ -74,9 +103,7 @@ func (d *PauseDetector) recordSuspension(local Local) {
 
 func (d *PauseDetector) recordPause(duration time.Duration, now time.Time) {
 	d.missed += duration
-	if !d.WasDetectedSince(now) {
-		d.detectedAt.Store(&now)
-	}
+	advanceTime(&d.detectedAt, now)
 }
 
 // WasDetectedSince is HasPausedSince for a caller that has just called that.

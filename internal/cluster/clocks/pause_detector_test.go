@@ -52,7 +52,7 @@ func TestDelaysDriftAndRestartsAreNoPause(t *testing.T) {
 	require.False(t, m.callSource(2, 0))
 	m.missed -= time.Minute // The group had no leader.
 	require.False(t, m.callSource(2, 0))
-	require.False(t, m.RecordReply(Source{GroupID: 2}, 1, 24*time.Hour, m.readLocal().Now, m.readLocal()))
+	m.RecordReply(Source{GroupID: 2}, 1, 24*time.Hour, m.readLocal().Now, m.readLocal())
 	require.False(t, m.WasDetectedSince(startTime))
 }
 
@@ -64,4 +64,22 @@ func TestReplyThatWaitedThroughAPauseShowsNoSecondOne(t *testing.T) {
 	require.True(t, m.callSource(2, 0))
 	m.RecordReply(Source{GroupID: 3}, 0, elapsed, sentAt, m.readLocal())
 	require.False(t, m.callSource(3, 0))
+}
+
+func TestFirstReplyOfASourceIsNotConclusive(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Minute} {
+		m := &pausedMachine{}
+		m.callSource(2, 0)
+		require.True(t, m.IsConclusiveSince(startTime), "nothing is known before the first reply")
+		arrivedAt := m.readLocal().Now
+		m.callSource(2, 0)
+		m.missed += pause
+		for range 2 {
+			require.False(t, m.callSource(3, 0))
+			require.False(t, m.IsConclusiveSince(arrivedAt))
+		}
+		require.True(t, m.IsConclusiveSince(m.readLocal().Now))
+		require.Equal(t, pause > 0, m.callSource(2, 0))
+		require.Equal(t, pause == 0, m.IsConclusiveSince(arrivedAt) && !m.WasDetectedSince(arrivedAt))
+	}
 }

@@ -60,9 +60,7 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 		ProcessId: response.Time.GetProcessId(), UptimeMs: response.Time.GetUptimeMs() + time.Until(deadline).Milliseconds(),
 	}
 	if c.CheckChange != nil {
-		if !c.router.recordUptime(target.NodeID, response.Time, sentAt) { // The node may have started during a pause.
-			c.router.sampleUptimes(ctx)
-		}
+		c.router.recordUptime(target.NodeID, response.Time, sentAt)
 		if err := c.CheckChange(); err != nil {
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "the change was not sent: %v", err)
 		}

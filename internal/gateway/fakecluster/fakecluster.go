@@ -51,6 +51,8 @@ type Cluster struct {
 	ClockOffset time.Duration
 	// GatewayPause is the time for which the gateway's clocks have stood still.
 	GatewayPause time.Duration
+	// RestartCount distinguishes the processes of the control nodes.
+	RestartCount uint64
 	OnLookup     func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
 	OnWrite      func(write *wire.Write) (wire.WriteStatus, error)
 	OnUsage      func() (valueBytes uint64, err error)
@@ -213,7 +215,7 @@ func (c *Cluster) registerAdmin(server *rpc.Server) {
 		c.Mutex.Lock()
 		defer c.Mutex.Unlock()
 		if request.IsTimeRequest {
-			return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: 1, UptimeMs: c.getElapsedMs()}}, nil
+			return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: c.RestartCount, UptimeMs: c.getElapsedMs()}}, nil
 		}
 		return c.OnAdmin(request)
 	})

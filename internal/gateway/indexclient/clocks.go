@@ -64,17 +64,29 @@ func (c *Client) FetchTimeRange(task *eventloop.Task, groupID uint32, deadline t
 // RefreshClocks requests a sample from each index group that has not answered recently. It does not block.
 func (c *Client) RefreshClocks() {
 	now := time.Now()
-	for groupID := range c.Maps.Get().Groups {
-		if groupID != clustermap.RootGroupID && c.groupTimes.IsSampleDue(groupID, now) {
-			c.leaders.startTimeQuery(&wire.GetGroupTimeRequest{GroupId: groupID}, now.Add(sampleRefreshTimeout),
-				func(response *wire.CommitResponse, err error) {
-					c.recordGroupTime(groupID, response.GetElapsedMs(), now, 0)
-					if err != nil {
-						c.RequestWallClockReport()
-					}
-				})
+	for _, groupID := range c.Maps.Get().ListIndexGroups() {
+		if c.groupTimes.IsSampleDue(groupID, now) {
+			c.sampleGroupTime(groupID)
 		}
 	}
+}
+
+// SampleAllClocks requests a sample from each source of the router's pause detector. It does not block.
+func (c *Client) SampleAllClocks() {
+	c.Router.SampleUptimes()
+	for _, groupID := range c.Maps.Get().ListIndexGroups() {
+		c.sampleGroupTime(groupID)
+	}
+}
+
+func (c *Client) sampleGroupTime(groupID uint32) {
+	request, sentAt := &wire.GetGroupTimeRequest{GroupId: groupID}, time.Now()
+	c.leaders.startTimeQuery(request, sentAt.Add(sampleRefreshTimeout), func(response *wire.CommitResponse, err error) {
+		c.recordGroupTime(groupID, response.GetElapsedMs(), sentAt, 0)
+		if err != nil {
+			c.RequestWallClockReport()
+		}
+	})
 }
 
 // RequestWallClockReport makes the next ReportWallClock send a sample, for which a restarted leader may be waiting.

@@ -25,6 +25,8 @@ type Options struct {
 	RuntimeDirectory string
 	// OnRetry precedes each wait for another attempt. It must not block.
 	OnRetry func()
+	// SampleClocks, unless nil, makes the calls whose replies can show a pause of this machine. It must not block.
+	SampleClocks func()
 }
 
 // Admitter has what all requests of a gateway share. It is safe for concurrent use.
@@ -42,6 +44,8 @@ type Admitter struct {
 	adminLog       *adminLog
 	affinityLayout atomic.Pointer[wire.AffinityLayout]
 	onRetry        func()
+	sampleClocks   func()
+	samplingLimit  rate.Sometimes
 }
 
 // StartAdmitter returns an Admitter whose background work runs until base is closed.
@@ -59,6 +63,7 @@ func StartAdmitter(base *node.Base, factory promauto.Factory, options Options) (
 		Base: base, Directory: tenants.Start(base), Scheduler: scheduler,
 		LogLimit: rate.NewLimiter(maxLoggedPerSecond, maxLoggedRequestBurst),
 		spools:   spools, metrics: metrics, adminLog: newAdminLog(base.Logger), onRetry: options.OnRetry,
+		sampleClocks: options.SampleClocks, samplingLimit: rate.Sometimes{Interval: clockSamplingInterval},
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "temporary_free_bytes", Help: "Space that is left for slow uploads."},
 		func() float64 { return float64(spools.GetFreeBytes()) })

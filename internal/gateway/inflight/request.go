@@ -17,9 +17,6 @@ import (
 // A task leaves the event loop to hash, copy or encode more bytes.
 const maxOnLoopBytes = 128 << 10
 
-var errPaused = apierror.Errorf(apierror.KindUnavailable, "request_expired",
-	"the request did not take effect: the gateway's machine was suspended or paused after it arrived")
-
 // Input is the connection from which a request is read.
 type Input interface {
 	admission.Client
@@ -90,19 +87,6 @@ func (r *Request) CheckDeadline() error {
 		return err
 	}
 	return r.ConfirmGrant()
-}
-
-// CheckPause refuses a request that arrived before a pause of this machine, because its age and that of its token's
-// confirmation are unknown. The reply of a control node may be the first evidence of the pause, so a read calls this
-// after that reply.
-func (r *Request) CheckPause() error { return r.checkPauseAt(bootclock.Read()) }
-
-func (r *Request) checkPauseAt(local bootclock.Reading) error {
-	pauses := &r.admitter.Router.Pauses
-	if pauses.HasPausedSince(r.StartedAt, local) || pauses.WasDetectedSince(r.Deadline.Add(-limits.AnswerTimeout)) {
-		return errPaused
-	}
-	return nil
 }
 
 // PrepareToProcess precedes a pass over byteCount bytes, which must not hold up other requests.

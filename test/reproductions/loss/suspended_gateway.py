@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One of two gateways stands still for 20 s, with a put in progress. Meanwhile the key is overwritten, a tenant is deleted
 and recreated, and a token is revoked. It is suspended first, and then paused as a virtual machine: its wall clock steps
-at once, 3 s late, or never.
+at once, 3 s late, or never. During a last pause, the control nodes restart in turn, and only the deletion waits.
 
 Fails if the old put or the old deletion takes effect, if the revoked token reads, or if the gateway does not recover.
 """
@@ -67,12 +67,27 @@ def list_faults(cluster, kind, is_wall_clock_corrected, tenant_name):
     return [f"after {kind.description}, {fault}" for fault in faults]
 
 
+def list_faults_after_restarts(cluster):
+    cluster.create_tenant("restarted")
+    time.sleep(6)
+    with pause_machines(cluster, ["g1"], PAUSE_SECONDS + 10, PAUSE_OF_ALL_CLOCKS):
+        old_deletion = Client(cluster.port + 1, cluster.admin.token).open_raw_request("DELETE", "/v1/admin/tenants/restarted")
+        require_setup(cluster.admin.send_request("DELETE", "/v1/admin/tenants/restarted").status == 200, "the deletion failed")
+        cluster.create_tenant("restarted")
+        for name in cluster.control_names:
+            cluster.restart_nodes(name)
+            time.sleep(4)
+    status = read_status(old_deletion)
+    return [] if status == 503 else [f"after a restart of the control nodes, the old deletion got status={status}"]
+
+
 def check_scenario():
     with Cluster(gateway_count=2) as cluster:
         variants = [(SUSPENSION, False), (PAUSE_WITH_WALL_STEP, False), (PAUSE_OF_ALL_CLOCKS, True), (PAUSE_OF_ALL_CLOCKS, False)]
         faults = [fault for index, variant in enumerate(variants) for fault in list_faults(cluster, *variant, f"shop-{index}")]
+        faults += list_faults_after_restarts(cluster)
         assert_behavior(not faults, "; ".join(faults))
-        return "no old write took effect, and no revoked token read, after any of 4 kinds of pauses"
+        return "no old write took effect, and no revoked token read, after any of 5 kinds of pauses"
 
 
 if __name__ == "__main__":

@@ -1,0 +1,50 @@
+package inflight
+
+import (
+	"time"
+
+	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/platform/bootclock"
+)
+
+const (
+	clockSamplingInterval = 50 * time.Millisecond
+	pausePollInterval     = 2 * time.Millisecond
+)
+
+var (
+	// ErrPaused is the final refusal of CheckPause.
+	ErrPaused = apierror.Errorf(apierror.KindUnavailable, "request_expired",
+		"the request did not take effect: the gateway's machine was suspended or paused after it arrived")
+	errAgeUnknown = apierror.Errorf(apierror.KindUnavailable, "request_expired",
+		"the request did not take effect: no control node that the gateway knew at its arrival has answered, so its age is unknown")
+)
+
+// CheckPause refuses a request that arrived before a pause of this machine, because its age and that of its token's
+// confirmation are unknown. The reply of a control node may be the first evidence of the pause, so a read calls this
+// after that reply. It waits if a new group or a restarted node has answered, whose time has nothing to be compared with.
+func (r *Request) CheckPause() error { return r.checkPauseAt(bootclock.Read()) }
+
+func (r *Request) checkPauseAt(local bootclock.Reading) error {
+	pauses, arrivedAt := &r.admitter.Router.Pauses, r.Deadline.Add(-limits.AnswerTimeout)
+	if r.StartedAt.Before(arrivedAt) {
+		arrivedAt = r.StartedAt
+	}
+	for ; ; local = bootclock.Read() {
+		isConclusive := pauses.IsConclusiveSince(arrivedAt) // The reply that makes it so may be the one that shows a pause.
+		switch {
+		case pauses.HasPausedSince(arrivedAt, local):
+			return ErrPaused
+		case isConclusive:
+			return nil
+		}
+		if r.admitter.sampleClocks != nil {
+			r.admitter.samplingLimit.Do(r.admitter.sampleClocks)
+		}
+		if local.Now.After(r.Deadline) {
+			return errAgeUnknown
+		}
+		r.Task.Sleep(pausePollInterval)
+	}
+}
