@@ -18,3 +18,14 @@ Requiring an answer from all storage domains but one would refuse every declarat
 The same holds for gets and deletes, which need no receipt, through a gateway that reaches only the old side.
 
 **Tests.** `TestLaterGenerationIsAnnouncedToSilentStorageNodesAndToGateways` and `TestGatewayFetchesTheMapOfAControlNodeWithALaterGeneration`.
+
+## Silence is now a refusal
+
+`declare_lost_ignores_silent_storage`, from a model's review of lost data: the command succeeded without a word about two silent storage domains and a silent gateway, and 30 of 30 later puts were lost.
+The proof above holds for a rule without the operator, who knows whether the machines are gone. So the command now fails until `--stopped` names them, and prints that command line.
+
+- **Which nodes.** Every silent gateway, because one suffices for a delete. Storage nodes only if they span two domains, which a put needs; a gateway may start on that side later. Nothing is asked if no group can lose writes.
+- **Probing a gateway.** It listens for no calls. Its pending `ReportCommits` proves nothing, because it lasts 10 s and the script declares 8 s into the partition. The control node answers it, and waits 1 s for the next.
+  That call also announces the loss, so a gateway that passes the probe will learn of it.
+- **What remains** is an operator who names running nodes as stopped. The two older scripts now do that.
+- **Test:** `TestDeclarationNeedsTheNamesOfSilentNodesThatCouldAcknowledgeWrites`.

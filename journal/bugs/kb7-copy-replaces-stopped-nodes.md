@@ -11,3 +11,15 @@
   No rule can admit one and refuse the other. Empty directories are likewise a documented replacement. A snapshot of running nodes also passes if the epoch did not advance before they stopped, or if no root leader saw them stop, and they have not restarted since.
 - **Cost:** A restore of two domains' storage nodes at new addresses needs empty directories, or the deletion of `HISTORY`.
 - **Test:** `TestOldDirectoriesJoinAtNewAddressesInOneDomainAtATime`, `TestSnapshotsOfRunningNodesJoinInOneDomainAfterThoseStop`.
+
+## Every new address counts
+
+"No rule can admit one and refuse the other" assumed that a move needs no operator. From feature level 3 on, every new address of a storage node counts against the limit, whatever its directory, and `node allow-move` lifts it.
+
+- A permission covers one move within 24 hours, so a forgotten one does not admit a later copy. A permitted move excludes no other domain.
+- A refused node exits. If it kept trying, a copy would join one domain per day.
+- When everything moves at once, the history cannot be confirmed before two domains have joined. So `allow-move` is a signed recovery command.
+- An independent model tester found two faults in the first version. 100 repetitions on restored disks took 100 epochs and overtook the newest disks; a repetition now proposes nothing there.
+  And a restored map refused running nodes that had moved since the backup; a contradicted history now has no limit, and its acceptance permits one move of every node.
+- **Cost:** Nodes whose IP address changes at every start need a DNS name. `cluster up` never changes the addresses of an existing cluster.
+- **Tests:** `TestStorageNodesMoveInOneDomainAtATimeUnlessAllowed`, `TestMovesThatARestoredRootGroupLacksAreNotRefused`.

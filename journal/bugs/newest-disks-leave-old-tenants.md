@@ -14,7 +14,7 @@ so an election without storage nodes blocks no revocation. Before the first plac
 
 **Cost.** After a restart of all control nodes, tenant changes and revocations get 503 until storage nodes confirm the history; tenants are not served then either, and [most other admin changes now wait too](unconfirmed-history-blocks-admin-revocation.md). After a root election, the first change waits about a second.
 
-**Remaining,** by reading. Many recovery commands on old disks, or maintenance for many nodes in turn, still overtake the epoch. Tenants that are created after a second `control init`, while no storage node runs, still reach a gateway that started meanwhile.
+**Remaining,** by reading. Many recovery commands on old disks, or maintenance for many nodes in turn, still overtake the epoch. Tenants that are created after a second `control init` reached a gateway that started meanwhile, until [a later fix](second-init-leaves-old-tenants.md).
 Restarting the affected nodes ends both.
 
 **Test.** `TestTenantChangeNeedsAConfirmedHistoryOrAVerifiedLeader`. `TestPurgeWaitsForConfirmedHistory` restored its tenant in that state; it now requires that the tenant is still found, which it is not once its purge has started.

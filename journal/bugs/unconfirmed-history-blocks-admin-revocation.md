@@ -13,3 +13,13 @@
 - **What the token can still do** (`unconfirmed_history_admits_irrevocable_token`, open, because the operator needs these commands in that state): read the admin API, and run those exceptions, `declare-lost`, `confirm-time`, `reconcile` and `range move --accept-loss`. Repeating the recovery commands still raises the epoch.
 - **Cost:** After a restart of all control nodes, changes of settings, nodes and groups get 503 until storage nodes run.
 - **Test:** `TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts`, and the three scripts. `TestPurgeWaitsForConfirmedHistory` changed a setting in that state; it now does so before the restart, and still fails without the check that it covers.
+
+## The remaining commands need a signature
+
+`unconfirmed_history_admits_irrevocable_token` is closed by one rule: a token that cannot be revoked changes nothing by itself. Recovery commands need the authority's signature then, and all other routes are refused, also those that propose nothing.
+
+- The rule covers a contradicted history too. Restored disks know revoked tokens, and `accept-rollback` is the most destructive command.
+- The client signs only after 403 `signature_required`, in a query parameter. A field in every request would make `maintenance start` fail against 33871786, during the upgrade that needs it.
+- An unsigned request first waits 3 heartbeats for the confirmation, so an ordinary restart needs no authority.
+- An independent model tester found that a gateway of 33871786 refuses the parameter, which made `accept-rollback` impossible during the upgrade. Requests through such a gateway need none, as in that release.
+- **Tests:** `TestUnconfirmedHistoryAllowsOnlyRecoveryUntilAStorageNodeStarts`, `TestRollbackOfTheRootGroupIsAcceptedOnlyWithASignature`.

@@ -1,0 +1,43 @@
+# Waiting for witnesses, and simulating them
+
+## Problem
+
+A restarted control node asked the 3 storage witnesses of each group for their positions, and served after 2 s whatever they said.
+A review of lost data found by reading that a rollback of all voters then goes unnoticed while two witnesses are down. It rated the fix as a trade: time for a right answer.
+A review of the code counted five kinds of evidence in 1,450 lines, and found that the simulation ran neither of the two that reveal a short rollback:
+it passed no `RecordCommit`, and `node.Base.Go` did nothing there, so no gateway reported positions or clocks.
+
+## Options for the wait
+
+| option | result |
+|---|---|
+| Wait for 2 of 3 at every start | A single restart, as in an upgrade, would need two storage domains, although its peers never stopped. Rejected. |
+| The same, unless a peer says that it is verified | A verified peer may itself lack a position and refuse requests. The restarted node would lead without that position. Rejected. |
+| **The same, unless another voter passes on its finished survey, with the position that it lacks** | Chosen. Control nodes serve `ListCommits` too. The witnesses keep a lead of 2 s, because a voter's log may be behind. |
+| Let `accept-rollback` end the wait | It promises to change nothing without evidence, and scripts poll it while storage nodes start. It would also discard the positions of witnesses that return. Rejected. |
+| **`group skip-witnesses`** | Chosen. It is kept in memory only, needs no log entry, and a witness that returns still stops a restored group. |
+| Refuse only the affected group | The root group would then be confirmed, and storage nodes would act on restored disks. So the node waits as a whole. |
+
+**Wrong guess:** previous members matter only until the fence that follows their replacement. A simulated run (seed 38) showed unverified voters passing three fences in 8 s,
+because a fence checks only known evidence. The root group could thus replace two dead witnesses by empty ones and fence. Previous members now count until they are released, which needs a verified group.
+
+## One package
+
+`cluster/witness` has the rule, the gateway's positions, the storage node's checks, the leader's recorder, the survey and each replica's ledger with the check of fences.
+History points stay in `clustermap` and `root`, because they are fields of the replicated map; the package's comment names them.
+The review proposed deleting the gateways' positions. They stay: they are the only evidence when the storage witnesses failed at the time of the write.
+So the code did not shrink, as the review had estimated (170 lines); the survey is new.
+
+## The simulation
+
+`control.Core` builds the index service, the recorder, the verifier and the supervisor for both a real and a simulated node. They call through `rpc.Client` and `pace.Runtime`.
+The gateway's two loops became ticks of `Base.Repeat`. Simulated gateways all have the true time. Tenant epochs and the announcement of a loss are still not simulated.
+
+The scenario `short-rollback` restores all control disks by 500 ms of writes. Its first version ran 2 s, and found a planted loss of all positions only at seed 26, presumably because a fence or a new epoch usually gave the rollback away.
+It never found the old timeout in 100 seeds: the root leader suspects many silent nodes only after about 10 s, and the one reachable witness had the position. With a partition of 20 s and that witness emptied, the defect fails from seed 2 on.
+
+Two failures of the first runs were the scenario's. If the root group loses nothing, its fork extends the original, and the oracle followed it. The other is a real limit:
+
+**Open.** A root leader without a replica of the restored index group cannot see the rollback, and confirms the restored history. That group still refuses requests, so no answer is wrong.
+But the newest disks are then reported as a rollback when they return, and need `accept-rollback`. The scenario returns them only if every root voter has every group.
+The leader could ask the other groups' voters, but must not wait for a group that is down, and must tell a lagging voter from a restored one.
