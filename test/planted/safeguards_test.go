@@ -61,7 +61,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"previous floor of a fence", "control/index", "TestGroupWithoutThePublishedFloorRefusesRequestsAndFences",
-		substitution{"control/index/commands.go", "commitEvidence{request.RequiredFloor,", "commitEvidence{0,"},
+		substitution{"control/index/commands.go", "Evidence{Floor: request.RequiredFloor,", "Evidence{Floor: 0,"},
 	},
 	{
 		"suspension after a loss", "control/rangemove", "TestGroupServesNoKeyBetweenALossAndTheRepair",
