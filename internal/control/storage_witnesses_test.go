@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -152,10 +153,16 @@ func TestFullRestartWaitsForTwoWitnessesOrAnOperator(t *testing.T) {
 
 	c.stop(c.members...)
 	c.start(c.members...)
+	isDown := func(status api.Status, name string) bool {
+		return slices.Contains([]string{api.NodeSuspect, api.NodeDead}, findNode(status, name).State)
+	}
 	c.waitForStatus(func(status api.Status) bool {
 		problems := strings.Join(status.ListProblems(), "\n")
-		return strings.Contains(problems, "[storage-1 storage-2]") && strings.Contains(problems, "certkv group skip-witnesses")
+		// Only then would the one node that is up suffice to confirm the history.
+		areSuspected := isDown(status, "storage-1") && isDown(status, "storage-2")
+		return areSuspected && strings.Contains(problems, "[storage-1 storage-2]") && strings.Contains(problems, "certkv group skip-witnesses")
 	})
+	time.Sleep(6 * time.Second)
 	require.False(t, slices.ContainsFunc(c.members, c.isVerified))
 	request := c.newRequest(http.MethodPost, "/groups/skip-witnesses", "")
 	c.requireResponse(http.StatusForbidden, request)
