@@ -17,6 +17,19 @@ A file beside `conflicts.json` was rejected: it can outlast the entry, and a sta
 From feature level 3 on, the term of the resumption is a record of the store, flushed before the halt ends. The batch that applies the loss entry deletes it, so it is never stale
 (`TestResumedGroupAppendsOneLossEntryAcrossRestarts`).
 
-**Remaining.** A voter that answers both comparisons without having heard of the halt, and leads next. Halted peers repeat the conflict every tick, so all of those messages must be lost, and the witnesses must be down.
+**A leader that never heard of the halt.** A voter could answer both comparisons without halting, or lose its halt with a restart or a new disk, and then lead without the entry.
+The rule is now on the voters that know: a replica that has resumed supports no leader without a loss entry.
 
-**Test.** `TestHaltNamesBothHistoriesAndEndsWithTheNewestDisks`. The script now also restarts the gateway, which otherwise witnesses the rollback.
+- Its votes carry the term of the resumption, in a field that the library and 33871786 ignore. The candidate adopts it, unless its log has data of a later term: then the voter only lags.
+- A resumption is a rejoin, which deposes a leader that has stayed in its term. Raising the term by one was rejected, because a term may exceed the first of its block only after a quorum has reached that block.
+  Ignoring the old leader was rejected, because a single follower would then be ignored in turn.
+- The term of the resumption is at least the last term of every compared log. Otherwise an entry from before the halt passes for the loss entry with a lagging voter.
+
+Two other rules were rejected by reasoning. If a comparison counted only halted voters, a voter that restarts with the saved conflict of a removed witness would wait for ever.
+If each voter that answers saved the need, a late comparison would leave a stale record.
+Each resumption now costs an election, and a voter that resumes over 0.5 s after the others can cause a second loss entry.
+
+**Remaining.** A majority of which no voter ever hears of the halt does not stop, and can elect a leader without the others. To it, the conflict is undetected, and the storage nodes' positions report the rollback.
+
+**Tests.** `TestLeaderThatMissedTheHaltAppendsTheLossEntry`, `TestResumptionOfALaggingVoterCoversTheTermsOfAllLogs`, `TestVoterThatMissedTheLossEntryCausesNoSecondOne` and
+`TestHaltNamesBothHistoriesAndEndsWithTheNewestDisks`. The script now also restarts the gateway, which otherwise witnesses the rollback.

@@ -10,16 +10,16 @@ import (
 // batch of that entry deletes it, so after a restart it exists exactly while the store lacks the entry.
 const resumedTermKey = "\x00resumed"
 
-// Resume ends the halt for conflict. The caller has found that all voters have one history. The other history may
-// have issued versions, so the replica first saves that its next term as a leader starts with a loss entry.
-func (r *Replica) Resume(conflict Conflict) error {
+// Resume ends the halt for conflict. The caller has found that all voters have one history, whose logs end in
+// lastTerm at most. The other history may have issued versions, so the replica first saves that a loss entry is due.
+func (r *Replica) Resume(conflict Conflict, lastTerm uint64) error {
 	store := r.retainStore()
 	if store == nil {
 		return ErrStopped
 	}
 	defer store.Release()
 	node := r.lock()
-	term, current := node.Status().Term, node.GetConflict()
+	term, current := max(node.Status().Term, lastTerm), node.GetConflict()
 	r.host.unlock()
 	if current == nil || *current != conflict {
 		return nil
@@ -30,7 +30,7 @@ func (r *Replica) Resume(conflict Conflict) error {
 			return err
 		}
 	}
-	r.lock().Resume(conflict)
+	r.lock().Resume(conflict, term)
 	r.host.unlock()
 	return nil
 }

@@ -40,15 +40,6 @@ func (n *Node) Halt(conflict Conflict) {
 	n.sendToMembers(Envelope{Conflict: n.conflict})
 }
 
-// Resume ends the halt for conflict. The caller has found that all voters have one history.
-// The other history may have issued versions, so the next leader starts with a loss entry.
-func (n *Node) Resume(conflict Conflict) {
-	if n.conflict != nil && *n.conflict == conflict {
-		n.config.Logger.Warn("resuming, because the voters have one history again")
-		n.conflict, n.resumeEndTick, n.resumedTerm = nil, n.tickCount+resumeTicks, n.getTerm()
-	}
-}
-
 // canOutvoteWitness reports whether the witness is a surviving voter, without which the other survivors are a quorum.
 func (n *Node) canOutvoteWitness(conflict Conflict) bool {
 	voters := n.getNewestMembership().Voters

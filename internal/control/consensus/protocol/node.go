@@ -250,6 +250,8 @@ func (n *Node) receiveRaftMessage(m *pb.Message) {
 		if !n.verifyLastEntry() {
 			return
 		}
+	case pb.MsgVoteResp:
+		n.adoptResumedTerm(m)
 	case pb.MsgTimeoutNow:
 		if !n.isFitToLead() {
 			return

@@ -139,6 +139,7 @@ func (n *Node) deliverResponse(e Envelope) {
 		n.step(e.Raft)
 	} else {
 		n.addVoteCondition(e.Raft)
+		n.addResumedTerm(e.Raft)
 		n.send(e)
 	}
 }
