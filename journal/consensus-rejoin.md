@@ -44,14 +44,19 @@ each rule was removed in turn:
 | No campaign while behind | `campaign_while_behind` |
 | Positions count only above the fence | `old_acknowledgement_counted` |
 | Nonce | `reports_to_previous_start` |
-| No vote up to the fence | `vote_in_fence_term` |
-| Pre-vote raises the term | `vote_in_unknown_term` |
-| Pre-vote grants only for the next term | `delayed_prevote_grants` |
-| Fence in two rounds | `abandoned_fences` |
+| No vote in the term of the fence | `vote_in_fence_term`, at the end of a block |
+| Pre-vote raises the term | `vote_in_unknown_term`, at the end of a block |
+| Pre-vote grants only for the next term | `delayed_prevote_grants`, at the end of a block |
+| Fence in two rounds | `abandoned_fences`, with fixed terms |
 | Newest reported membership | `rollback_across_replacement` |
 | Confirmation of empty replicas | `removed_replica_returns_empty` |
 | Size of the rejoin quorum, durable reports, durable own log, log sync | several tests |
 | Adopting the fence term | nothing at first; `TestCaughtUpReplicaPublishesATermAboveItsOldVotes` was added |
+
+For a while this table was wrong. Terms were later divided into blocks of 2^20, and the four schedules above silently stopped catching their rules; a mutation test found that.
+The wrong guess was that equal random terms in all candidates would keep them effective. But a fence had moved from the next term to the next block, where no election of a schedule arrived.
+The rules are not redundant: a group that stays in one block for half a million elections crosses its end one term at a time. Every schedule now also starts 1 and 2 terms before a block,
+and `abandoned_fences` restarts its candidate until it is in its rival's block. Each of the four rules was removed again, and its schedule failed.
 
 The last rule matters because gateways confirm a leader by asking voters for their terms.
 

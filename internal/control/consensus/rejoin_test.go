@@ -199,6 +199,10 @@ var doubleVoteSchedules = []rejoinSchedule{
 		}
 		s.deliverAll(matchRejoin(1, 3, 4, 5))
 		s.deliverAll(matchRejoin(5, 1, 3, 4))
+		for start := 0; start < 4 && s.getTerm(5)/protocol.TermBlockSize < s.getTerm(2)/protocol.TermBlockSize; start++ {
+			s.restart(5) // Only a rejoin takes node 5 into the block of node 2.
+			s.deliverAll(matchRejoin(5, 1, 3, 4))
+		}
 		s.campaignUpTo(s.getTerm(2), 5, 1, 4)
 		s.deliverAll(matchVotes(2, 3))
 	}},
@@ -243,6 +247,30 @@ var progressSchedules = []rejoinSchedule{
 	}},
 }
 
+// termSelections prepare the terms of a schedule. Random terms hide a second vote in one term. And a fence is far
+// above the terms of earlier votes, unless elections have used up their block.
+var termSelections = []func(*schedule){
+	func(*schedule) {},
+	(*schedule).fixTerms,
+	func(s *schedule) { s.leadBeforeNextBlock(1) },
+	func(s *schedule) { s.leadBeforeNextBlock(2) },
+}
+
+// leadBeforeNextBlock has node 2 lead in the term that precedes the next block by termCount.
+func (s *schedule) leadBeforeNextBlock(termCount uint64) {
+	lag, term := s.lag, (s.getTerm(2)/protocol.TermBlockSize+1)*protocol.TermBlockSize-termCount
+	s.lag = lagNone
+	s.fixTerms()
+	for _, id := range makeVoters(s.listRunning()...) {
+		s.network = append(s.network, protocol.Envelope{GroupID: testGroup, From: makeVoters(9)[0], To: id, Poll: &protocol.Poll{MinimumTerm: term - 1}})
+	}
+	s.deliverAll(matchAny)
+	s.tick(2)
+	s.deliverAll(matchAny)
+	require.True(s.t, s.isLeader(2) && s.getTerm(2) == term, s.describe())
+	s.lag = lag
+}
+
 func TestRejoinSchedules(t *testing.T) {
 	t.Parallel()
 	for _, test := range slices.Concat(lostEntrySchedules, doubleVoteSchedules, progressSchedules) {
@@ -250,12 +278,9 @@ func TestRejoinSchedules(t *testing.T) {
 			for _, lag := range []lagMode{lagNone, lagWrites, lagApply} {
 				t.Run(fmt.Sprintf("%s/split=%d/lag=%d", test.name, split, lag), func(t *testing.T) {
 					t.Parallel()
-					// Random terms would hide a second vote in one term.
-					for _, hasFixedTerms := range []bool{true, false} {
+					for _, selectTerms := range termSelections {
 						s := newSchedule(t, test.voterCount, lag)
-						if hasFixedTerms {
-							s.fixTerms()
-						}
+						selectTerms(s)
 						test.run(s, s.copyDisk(3), split)
 						s.requireProgress()
 					}
