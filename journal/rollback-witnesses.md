@@ -41,3 +41,7 @@ Two failures of the first runs were the scenario's. If the root group loses noth
 **Open.** A root leader without a replica of the restored index group cannot see the rollback, and confirms the restored history. That group still refuses requests, so no answer is wrong.
 But the newest disks are then reported as a rollback when they return, and need `accept-rollback`. The scenario returns them only if every root voter has every group.
 The leader could ask the other groups' voters, but must not wait for a group that is down, and must tell a lagging voter from a restored one.
+
+With the final scenario, the planted loss of all positions and the planted timeout each fail within the first 3 seeds (`test/planted`).
+On real processes, `rollback_with_silent_witnesses` gets 404 for 5 of 5 lost puts on 33871786, and 503 now.
+`write_erases_rollback_evidence` relied on the timeout to write without witnesses, and now runs `skip-witnesses` for that.

@@ -1,4 +1,5 @@
-"""All control disks lose the latest writes, but no fence, and every node restarts. The 3 witnesses start after the 4 other storage nodes.
+"""All control disks lose the latest writes, but no fence, and every node restarts. The 3 witnesses start after the 4 other storage nodes,
+and after the operator has skipped them.
 
 Clients put other keys throughout. The witnesses have the evidence on intact disks, so the rollback must be reported once
 they run (O36, docs/guarantees.md). CERTKV_OMIT_TRIGGER=1 sends no put once the witnesses start.
@@ -40,6 +41,9 @@ def run_round():
         witness_names = roll_back_writes(cluster, written)
         require_setup(2 <= len(witness_names) <= 3, f"{witness_names=}; expected 2 or 3")
         cluster.start_nodes(*[name for name in cluster.names if name not in witness_names])
+        # Earlier releases lack the command, and stop waiting by themselves.
+        wait_until(lambda: is_rollback_reported(cluster) or "skip-witnesses" in str(cluster.get_status()), 20)
+        cluster.run_command("group", "skip-witnesses", "--yes", check=False)
         require_setup(wait_until(lambda: is_rollback_reported(cluster) or cluster.client.put_key("other", "value").status == 200, 90), "no put succeeded in 90 s")
         if is_rollback_reported(cluster):
             return None
