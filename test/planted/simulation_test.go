@@ -2,12 +2,16 @@ package planted
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane/certkv/internal/simulation"
 	"github.com/corvane/certkv/test/testcluster"
@@ -87,7 +91,8 @@ var simulatedDefects = []struct {
 
 func TestSimulationCatchesPlantedDefects(t *testing.T) {
 	testcluster.RequireFullSuite(t)
-	const maxSeed = 100
+	// Each change of the product changes what the seeds do, and only about 1 in 100 shows the rarest defect.
+	const maxSeed = 1000
 	moduleDirectory := testcluster.FindModuleDirectory(t)
 	for _, planted := range simulatedDefects {
 		t.Run(planted.name, func(t *testing.T) {
@@ -96,14 +101,23 @@ func TestSimulationCatchesPlantedDefects(t *testing.T) {
 			overlayPath := writeOverlay(t, moduleDirectory, t.TempDir(), []substitution{planted.defect})
 			output, err := exec.Command("go", "test", "-C", moduleDirectory, "-overlay", overlayPath, "-c", "-o", binary, "./internal/simulation").CombinedOutput()
 			require.NoError(t, err, "%s", output)
-			for seed := 1; seed <= maxSeed; seed++ {
-				output, _ = exec.Command(binary, "-test.run=TestSeeds", "-seed-count=1", fmt.Sprint("-first-seed=", seed), "-scenario="+planted.scenario).CombinedOutput()
-				if report := regexp.MustCompile(fmt.Sprintf("violated %q.*", planted.expected)).Find(output); report != nil {
-					t.Logf("seed=%d: %s", seed, report)
-					return
-				}
+			violation := regexp.MustCompile(fmt.Sprintf("violated %q.*", planted.expected))
+			var isCaught atomic.Bool
+			var runs errgroup.Group
+			runs.SetLimit(max(1, runtime.NumCPU()/8))
+			for seed := 1; seed <= maxSeed && !isCaught.Load(); seed++ {
+				runs.Go(func() error {
+					command := exec.Command(binary, "-test.run=TestSeeds", "-seed-count=1", fmt.Sprint("-first-seed=", seed), "-scenario="+planted.scenario)
+					command.Env = append(os.Environ(), "GOMAXPROCS=1")
+					output, _ := command.CombinedOutput()
+					if report := violation.Find(output); report != nil && !isCaught.Swap(true) {
+						t.Logf("seed=%d: %s", seed, report)
+					}
+					return nil
+				})
 			}
-			t.Fatalf("no seed up to %d violated %q", maxSeed, planted.expected)
+			require.NoError(t, runs.Wait())
+			require.True(t, isCaught.Load(), "no seed up to %d violated %q", maxSeed, planted.expected)
 		})
 	}
 }
