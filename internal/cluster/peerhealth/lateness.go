@@ -95,7 +95,8 @@ func (t *Tracker) RecordStoreResult(round *StoreRound, nodeID uint32, isStored b
 }
 
 // TakeStoreCounts returns the late and timely writes since its last call, including late ones that are still pending.
-// It omits saturated peers: their writes wait in this node's queue, and excluding them would worsen the overload.
+// It omits the late writes of saturated peers: those wait in this node's queue, and excluding the peers would worsen the
+// overload. It keeps their timely ones, or the root group would hear only from the gateways whose writes are pending.
 func (t *Tracker) TakeStoreCounts(now time.Time) (counts []*wire.StoreCounts) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -113,7 +114,10 @@ func (t *Tracker) TakeStoreCounts(now time.Time) (counts []*wire.StoreCounts) {
 		maxRate = max(maxRate, record.sumWindows(now).bytesPerSecond)
 	}
 	for nodeID, record := range t.peers {
-		if record.lateCount+record.timelyCount > 0 && !isSaturated(record.sumWindows(now), maxRate, t.baseline.isOverloaded()) {
+		if isSaturated(record.sumWindows(now), maxRate, t.baseline.isOverloaded()) {
+			record.lateCount = 0
+		}
+		if record.lateCount+record.timelyCount > 0 {
 			counts = append(counts, &wire.StoreCounts{NodeId: nodeID, LateCount: record.lateCount, TimelyCount: record.timelyCount})
 		}
 		record.lateCount, record.timelyCount = 0, 0

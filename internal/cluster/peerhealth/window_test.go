@@ -42,3 +42,14 @@ func TestSaturatedNodesAreNotReportedAsSlow(t *testing.T) {
 	}
 	require.ElementsMatch(t, []uint32{idleID, slowID}, reportedIDs)
 }
+
+func TestTimelyWritesOfASaturatedNodeAreReported(t *testing.T) {
+	const nodeID, lane = 4, rpc.LaneBulk
+	tracker, now := &Tracker{}, time.Now()
+	tracker.StartStore(nodeID, lane, 4*minWindowBytes)
+	tracker.FinishStore(nodeID, lane, 2*minWindowBytes, true, now)
+	tracker.peers[nodeID].lateCount, tracker.peers[nodeID].timelyCount = 2, 5
+	counts := tracker.TakeStoreCounts(now)
+	require.Len(t, counts, 1)
+	require.Equal(t, []uint32{0, 5}, []uint32{counts[0].LateCount, counts[0].TimelyCount})
+}

@@ -70,10 +70,12 @@ func (s *Scheduler) selectState(node *observedNode, isDomainSilent bool, now tim
 	if isDomainSilent {
 		delay *= silentDomainFactor
 	}
+	absence := time.Duration(s.GetClockMs(now)-node.StateChangedMs) * time.Millisecond
 	if isSlow {
-		delay -= node.exclusion.priorDuration
+		// The wait for a readmission is no evidence against the node.
+		absence = min(absence, maxExclusionDuration) + node.exclusion.priorDuration
 	}
-	if !node.IsInMaintenance && s.GetClockMs(now)-node.StateChangedMs >= delay.Milliseconds() {
+	if !node.IsInMaintenance && absence >= delay {
 		return wire.NodeState_NODE_STATE_DEAD
 	}
 	return node.State

@@ -38,6 +38,8 @@ type exclusion struct {
 	priorDuration time.Duration
 }
 
+func (e *exclusion) end(now time.Time) { e.isActive, e.endsAt = false, now }
+
 func (n *observedNode) listProblems() []string {
 	if n.exclusion.isActive {
 		return append(slices.Clone(n.problems), slowNodeProblem)
@@ -89,19 +91,35 @@ func (s *Scheduler) canExclude(slow *observedNode) bool {
 }
 
 func (s *Scheduler) endExclusions(now time.Time) {
+	var due []*observedNode
 	for _, node := range s.nodes {
-		delaysReadmission := func(other *observedNode) bool {
-			return other.Domain != node.Domain && !other.exclusion.isActive && now.Sub(other.exclusion.endsAt) < readmissionInterval
-		}
 		switch {
 		case !node.exclusion.isActive:
 		case node.exclusion.penalty == minExclusionDuration && now.Sub(node.lastHeardAt) >= minExclusionDuration:
 			node.exclusion = exclusion{} // The node is silent, not slow.
 		case !s.canExclude(node):
-			node.exclusion.isActive, node.exclusion.endsAt = false, now
+			node.exclusion.end(now)
 			return // One node may suffice, and counts once it is up.
-		case now.After(node.exclusion.endsAt) && !slices.ContainsFunc(s.nodes, delaysReadmission):
-			node.exclusion.isActive, node.exclusion.endsAt = false, now
+		case now.After(node.exclusion.endsAt):
+			due = append(due, node)
 		}
 	}
+	for _, node := range s.selectReadmissions(due, now) {
+		node.exclusion.end(now)
+	}
+}
+
+// selectReadmissions gives the domains turns in the order in which their exclusions became due.
+func (s *Scheduler) selectReadmissions(due []*observedNode, now time.Time) []*observedNode {
+	if len(due) == 0 {
+		return nil
+	}
+	domain := slices.MinFunc(due, func(a, b *observedNode) int { return a.exclusion.endsAt.Compare(b.exclusion.endsAt) }).Domain
+	delaysReadmission := func(other *observedNode) bool {
+		return other.Domain != domain && !other.exclusion.isActive && now.Sub(other.exclusion.endsAt) < readmissionInterval
+	}
+	if slices.ContainsFunc(s.nodes, delaysReadmission) {
+		return nil
+	}
+	return slices.DeleteFunc(due, func(node *observedNode) bool { return node.Domain != domain })
 }

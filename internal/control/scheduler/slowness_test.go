@@ -110,3 +110,31 @@ func TestNodesThatStaySlowAreUpForATenthOfTheTimeAndOneAtATime(t *testing.T) {
 	require.Less(t, upDuration, 2*time.Minute)
 	require.Empty(t, s.listGroups(slow[0]))
 }
+
+// excludeOnceMore makes every node of slow late in one heartbeat, at intervals of spacing, after an earlier exclusion.
+func (s *simulation) excludeOnceMore(gateway *simulatedNode, slow []*simulatedNode, spacing time.Duration) {
+	for _, node := range slow {
+		s.scheduler.nodesByID[node.record.Id].exclusion.penalty = minExclusionDuration
+		gateway.storeCounts = buildLateCounts([]*simulatedNode{node})
+		s.sendHeartbeat(gateway)
+		s.runFor(spacing)
+		require.False(s.t, s.state.Map.IsUp(node.record.Id))
+	}
+}
+
+func TestWaitForReadmissionIsBoundedAndRebuildsNoCopy(t *testing.T) {
+	s := newSimulation(t, defaultShape)
+	nodes, gateway := s.listStorage(), s.addGateway(200)
+	s.runFor(returnGracePeriod)
+	// The exclusions of the first domain end one by one, which must not prolong its turn.
+	slow := []*simulatedNode{nodes[0], nodes[1], nodes[2], nodes[3], nodes[4], nodes[5]}
+	s.excludeOnceMore(gateway, slow, TickInterval)
+	s.excludeOnceMore(gateway, []*simulatedNode{nodes[6], nodes[12], nodes[18], nodes[24], nodes[30], nodes[36]}, 3*time.Second)
+	gateway.storeCounts = nil
+	s.runUntil(time.Duration(defaultShape.domainCount)*readmissionInterval, func() bool {
+		for _, node := range slow {
+			require.NotEqual(t, wire.NodeState_NODE_STATE_DEAD, s.getState(node), "node %d", node.record.Id)
+		}
+		return s.countUpNodes(slow) == len(slow)
+	})
+}
