@@ -86,6 +86,10 @@ func (s *Service) waitForMap(ctx context.Context, items []Upload) *clustermap.Ma
 	if current.Epoch < epoch {
 		ctx, cancel := context.WithTimeout(ctx, maxMapWait)
 		defer cancel()
+		// Otherwise a slow control node would make this node's writes late, and the root group would exclude it.
+		if s.config.FetchOverdueMap != nil {
+			s.config.FetchOverdueMap(ctx, epoch)
+		}
 		current, _ = s.config.Maps.WaitForEpoch(ctx, epoch)
 	}
 	return current

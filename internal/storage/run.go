@@ -123,7 +123,7 @@ func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, 
 	p.service = NewService(ServiceConfig{
 		NodeID: base.Identity.NodeID, Incarnation: base.Incarnation, ReceiptKey: base.Credentials.ReceiptKey, Maps: base.Maps,
 		Store: p.store, AsyncStore: p.store, Lister: remote, Source: remote, Runtime: pace.SystemRuntime{}, Logger: base.Logger,
-		CacheBytes: cmp.Or(options.CacheBytes, DefaultCacheBytes), CPUThrottle: cpuThrottle,
+		CacheBytes: cmp.Or(options.CacheBytes, DefaultCacheBytes), CPUThrottle: cpuThrottle, FetchOverdueMap: base.Router.FetchOverdueMap,
 		History: watchedHistory{historyfile.Load(vfs.Default, options.DataDirectory, base.Logger), p.store, base.Router.Problems},
 	})
 	p.finishRequest = p.requestGate.RUnlock

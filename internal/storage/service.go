@@ -45,7 +45,7 @@ type BodyStore interface {
 	Verify(id body.StorageID) (size int, err error)
 }
 
-// ServiceConfig holds the dependencies of a Service. All but AsyncStore, CacheBytes and CPUThrottle are required.
+// ServiceConfig holds the dependencies of a Service. All but AsyncStore, CacheBytes, CPUThrottle and FetchOverdueMap are required.
 type ServiceConfig struct {
 	NodeID      uint32
 	Incarnation uint64
@@ -60,6 +60,8 @@ type ServiceConfig struct {
 	Runtime     reconcile.Runtime
 	Logger      *slog.Logger
 	CPUThrottle *pace.Throttle
+	// FetchOverdueMap asks the root leader for epoch, unless Maps reaches it soon.
+	FetchOverdueMap func(ctx context.Context, epoch uint64)
 }
 
 // Service is a storage node without its transport and background goroutines. It is safe for concurrent use.

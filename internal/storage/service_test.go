@@ -85,6 +85,18 @@ func TestStoreBodiesWaitsBrieflyForANewerMap(t *testing.T) {
 	})
 }
 
+func TestStoreBodiesFetchesAMapThatIsOverdue(t *testing.T) {
+	c := newTestCluster(t, 3)
+	node := c.nodes[1]
+	node.isLagging = true
+	c.publishMap(nil)
+	node.config.FetchOverdueMap = func(_ context.Context, epoch uint64) {
+		require.Equal(t, c.current.Epoch, epoch)
+		node.maps.Publish(c.current)
+	}
+	require.Equal(t, statusStored, node.storeBody(newBody(1, 10), c.current.Epoch))
+}
+
 func TestFullDiskRenewsAndFailedDiskIssuesNoReceipt(t *testing.T) {
 	c, existing := newTestCluster(t, 3), newBody(1, 10)
 	node := c.nodes[1]

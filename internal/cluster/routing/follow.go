@@ -21,15 +21,17 @@ const (
 	// The first response is the whole map or directory, while every other node may be starting too.
 	firstPollSlack  = 5 * time.Second
 	pollRetryDelay  = 100 * time.Millisecond
-	overdueMapDelay = 50 * time.Millisecond
+	overdueMapDelay = 100 * time.Millisecond
 )
 
-// pollControlNodes repeats poll until ctx ends. It stays with a node while that node hears from the root leader.
-func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll func(target rpc.Target, slack time.Duration) (hasRootContact bool, err error)) {
+// pollControlNodes repeats poll until ctx ends. It stays with a node while that node hears from the root leader, and is not late.
+func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger,
+	poll func(target rpc.Target, slack time.Duration) (hasRootContact, isLate bool, err error),
+) {
 	target := r.selectNext(r.listControlNodes(r.Maps.Get()), rpc.Target{})
 	slack := firstPollSlack
 	for failureCount := 0; ctx.Err() == nil; {
-		hasRootContact, err := poll(target, slack)
+		hasRootContact, isLate, err := poll(target, slack)
 		r.lacksRootContact.Store(!hasRootContact)
 		if err == nil {
 			slack, failureCount = pollSlack, 0
@@ -40,7 +42,7 @@ func (r *Router) pollControlNodes(ctx context.Context, logger *slog.Logger, poll
 			pace.Sleep(ctx, pollRetryDelay*time.Duration(min(failureCount, 5)))
 			failureCount++
 		}
-		if !hasRootContact {
+		if !hasRootContact || isLate {
 			target = r.selectNext(r.listControlNodes(r.Maps.Get()), target)
 		}
 	}
@@ -52,10 +54,10 @@ func (r *Router) LacksRootContact() bool { return r.lacksRootContact.Load() }
 // FollowMap keeps r.Maps current until ctx ends.
 func (r *Router) FollowMap(ctx context.Context, logger *slog.Logger) {
 	contact := newContactLog(logger, time.Now())
-	r.pollControlNodes(ctx, logger, func(target rpc.Target, slack time.Duration) (bool, error) {
+	r.pollControlNodes(ctx, logger, func(target rpc.Target, slack time.Duration) (bool, bool, error) {
 		response, err := r.fetchMap(ctx, target, mapPollWait, slack)
 		contact.recordPoll(response.GetHasRootContact(), err, time.Now())
-		return response.GetHasRootContact(), err
+		return response.GetHasRootContact(), r.wasMapOverdue.Swap(false), err
 	})
 }
 
@@ -97,9 +99,9 @@ func (r *Router) fetchDelta(ctx context.Context, target rpc.Target, known *clust
 	return response, nil
 }
 
-// fetchOverdueMap asks the root leader for epoch, which it has announced, unless FollowMap delivers it
-// first. After a failure, FollowMap or the next heartbeat delivers it.
-func (r *Router) fetchOverdueMap(ctx context.Context, epoch uint64) {
+// FetchOverdueMap asks the root leader for epoch, which some node has, unless FollowMap delivers it first. FollowMap then
+// leaves the control node that was late. After a failure, FollowMap or the next heartbeat delivers the epoch.
+func (r *Router) FetchOverdueMap(ctx context.Context, epoch uint64) {
 	if r.Maps.Get().Epoch >= epoch {
 		return
 	}
@@ -108,6 +110,7 @@ func (r *Router) fetchOverdueMap(ctx context.Context, epoch uint64) {
 	if _, err := r.Maps.WaitForEpoch(waitCtx, epoch); err == nil || !r.isFetchingOverdueMap.CompareAndSwap(false, true) {
 		return
 	}
+	r.wasMapOverdue.Store(true)
 	// A transfer that progresses outlives the heartbeat, so that the next heartbeats neither wait for it nor repeat it.
 	fetchCtx, finishFetch := context.WithTimeout(ctx, pollSlack)
 	go func() {
@@ -115,12 +118,12 @@ func (r *Router) fetchOverdueMap(ctx context.Context, epoch uint64) {
 		defer r.isFetchingOverdueMap.Store(false)
 		_, _ = r.fetchMap(context.WithoutCancel(ctx), r.GetLeader(clustermap.RootGroupID), 0, pollSlack)
 	}()
-	<-fetchCtx.Done()
+	_, _ = r.Maps.WaitForEpoch(fetchCtx, epoch) // The caller reads the map itself.
 }
 
 // FollowTenants keeps tenants current until ctx ends. It calls onContact after every answer of a control node.
 func (r *Router) FollowTenants(ctx context.Context, logger *slog.Logger, tenants *clustermap.Tenants, onContact func()) {
-	r.pollControlNodes(ctx, logger, func(target rpc.Target, slack time.Duration) (bool, error) {
+	r.pollControlNodes(ctx, logger, func(target rpc.Target, slack time.Duration) (bool, bool, error) {
 		version, _ := tenants.Watch()
 		request := &wire.WatchTenantsRequest{KnownVersion: version, WaitMs: uint32(tenantPollWait.Milliseconds())}
 		response, _, err := wire.WatchTenants.Transfer(ctx, r.Client, target, request, tenantPollWait+slack)
@@ -128,9 +131,9 @@ func (r *Router) FollowTenants(ctx context.Context, logger *slog.Logger, tenants
 			err = tenants.Apply(response.Delta)
 		}
 		if err != nil {
-			return false, err
+			return false, false, err
 		}
 		onContact()
-		return response.HasRootContact, nil
+		return response.HasRootContact, false, nil
 	})
 }

@@ -35,7 +35,7 @@ func (r *Router) Register(ctx context.Context, request *wire.RegisterRequest) (*
 			return nil, err
 		}
 	}
-	r.fetchOverdueMap(ctx, response.RegisteredEpoch)
+	r.FetchOverdueMap(ctx, response.RegisteredEpoch)
 	return r.Maps.WaitForEpoch(ctx, response.RegisteredEpoch)
 }
 
@@ -51,7 +51,7 @@ func (r *Router) SendHeartbeat(ctx context.Context, request *wire.HeartbeatReque
 	if err == nil && !response.MustRegister {
 		r.heartbeats.recordResponse(request, response)
 	}
-	r.fetchOverdueMap(ctx, response.GetMapEpoch())
+	r.FetchOverdueMap(ctx, response.GetMapEpoch())
 	return response, err
 }
 

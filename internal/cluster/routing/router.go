@@ -41,6 +41,7 @@ type Router struct {
 	heartbeats           heartbeatSession
 	lacksRootContact     atomic.Bool
 	isFetchingOverdueMap atomic.Bool
+	wasMapOverdue        atomic.Bool // since the last poll of FollowMap
 
 	mutex   sync.RWMutex
 	leaders map[uint32]rpc.Target

@@ -148,6 +148,31 @@ func TestFollowMapLeavesNodesWithoutRootContact(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestWatcherLeavesANodeThatDeliveredAMapLate(t *testing.T) {
+	const leaderID = 3
+	watchedIDs, isDelivered := make(chan uint32), make(chan struct{})
+	router := startRouter(t, func(server *rpc.Server, nodeID uint32) {
+		wire.WatchMap.Handle(server, func(ctx context.Context, _ *rpc.Incoming, request *wire.WatchMapRequest) (*wire.WatchMapResponse, error) {
+			if request.WaitMs > 0 {
+				select {
+				case watchedIDs <- nodeID:
+					<-isDelivered
+				case <-ctx.Done():
+				}
+			}
+			return encodeMapResponse(2, true)
+		})
+	})
+	setLeaderGuess(router, leaderID)
+	runInBackground(t, func(ctx context.Context) { router.FollowMap(ctx, testLogger) })
+	lateID := <-watchedIDs
+	router.FetchOverdueMap(newTestContext(t), 2)
+	_, err := router.Maps.WaitForEpoch(newTestContext(t), 2)
+	close(isDelivered)
+	require.NoError(t, err)
+	require.NotEqual(t, lateID, <-watchedIDs)
+}
+
 func TestFailedTenantPollIsNoContact(t *testing.T) {
 	var pollCount, contactCount atomic.Int64
 	router := startRouter(t, func(server *rpc.Server, _ uint32) {
