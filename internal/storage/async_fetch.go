@@ -20,6 +20,8 @@ const (
 // AsyncStore reads without blocking. *segment.Store implements it.
 type AsyncStore interface {
 	StartRead(id body.StorageID, done func(data, pooled []byte))
+	// ReadBatch blocks its caller, but no thread.
+	ReadBatch(ids []body.StorageID, shouldContinue func() bool, visit func(id body.StorageID, data []byte)) (readCount int)
 }
 
 // asyncFetch is a request of StartFetch.

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/buffer"
+	"github.com/corvane/certkv/internal/storage/segment"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 	maxRepairWait = 500 * time.Millisecond
 	// After reading for this long, a repair fetch defers its remaining bodies, so that it does not time out on a slow disk.
 	maxRepairReadDuration = 500 * time.Millisecond
-	// repairReadCostBytes is charged for each body that a repair reads. Small bodies would otherwise take all of a disk's
+	// repairReadCostBytes is charged for each disk operation of a repair. Small bodies would otherwise take all of a disk's
 	// operations, even at the minimum rate. See journal/repair-rate.md.
 	repairReadCostBytes = 16 << 10
 )
@@ -76,10 +77,18 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	}
 	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, reservedBytes: byteCount}
 	readDeadline := s.config.Runtime.Now().Add(maxRepairReadDuration)
+	hasTime := func() bool { return !s.config.Runtime.Now().After(readDeadline) }
+	var batched map[body.StorageID][]byte
+	if request.IsRepair {
+		batched = s.readBatch(&attachments, request.StorageIds, sizes, hasTime)
+	}
 	for index, size := range sizes {
+		data, isBatched := batched[body.StorageID(request.StorageIds[index*body.StorageIDSize:])]
 		switch {
 		case size < 0:
-		case request.IsRepair && len(attachments.Bodies) > 0 && s.config.Runtime.Now().After(readDeadline):
+		case isBatched:
+			attachments.Bodies, sizes[index] = append(attachments.Bodies, data), int32(len(data))
+		case request.IsRepair && len(attachments.Bodies)+len(batched) > 0 && !hasTime():
 			sizes[index] = wire.SizeDeferred
 			s.sourceLimiter.Refund(int(size) + repairReadCostBytes)
 		default:
@@ -88,6 +97,28 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	}
 	s.recordFetch(&attachments, request.IsRepair, startTime)
 	return response, attachments, nil
+}
+
+// readBatch returns the small bodies among encodedIDs that it could read together, in a buffer of attachments.
+func (s *Service) readBatch(attachments *Attachments, encodedIDs []byte, sizes []int32, hasTime func() bool) map[body.StorageID][]byte {
+	var ids []body.StorageID
+	byteCount := 0
+	for index, size := range sizes {
+		if size >= 0 && size <= segment.MaxBatchedBodyBytes {
+			ids, byteCount = append(ids, body.StorageID(encodedIDs[index*body.StorageIDSize:])), byteCount+int(size)
+		}
+	}
+	if s.config.AsyncStore == nil || len(ids) == 0 {
+		return nil
+	}
+	bodies, content := make(map[body.StorageID][]byte, len(ids)), buffer.Get(byteCount)
+	attachments.pooled, content = append(attachments.pooled, content), content[:0]
+	readCount := s.config.AsyncStore.ReadBatch(ids, hasTime, func(id body.StorageID, data []byte) {
+		content = append(content, data...)
+		bodies[id] = content[len(content)-len(data):]
+	})
+	s.sourceLimiter.Refund(max(len(bodies)-readCount, 0) * repairReadCostBytes)
+	return bodies
 }
 
 func (s *Service) recordFetch(attachments *Attachments, isRepair bool, startTime time.Time) {

@@ -104,6 +104,9 @@ func (q *Queue) StartRead(descriptor uintptr, destination []byte, offset int64, 
 	return isOpen
 }
 
+// StartTogether runs startReads as a job of the loop, so that its reads are submitted together.
+func (q *Queue) StartTogether(startReads func()) { q.loop.Post(startReads) }
+
 // StartSyncData reports whether done will get the result of fdatasync on descriptor. A kernel worker runs it, so its
 // submission never waits.
 func (q *Queue) StartSyncData(descriptor uintptr, done func(error)) bool {

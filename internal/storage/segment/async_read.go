@@ -10,6 +10,8 @@ import (
 type AsyncReader interface {
 	// StartRead reports whether done will get the number of bytes that were read.
 	StartRead(descriptor uintptr, destination []byte, offset int64, done func(count int)) bool
+	// StartTogether calls startReads, which must not block, so that its reads share one system call.
+	StartTogether(startReads func())
 }
 
 // StartRead is Read without blocking. It calls done once, possibly before it returns, with a body whose checksum matched
@@ -63,12 +65,20 @@ func (s *Store) startDirectRead(stored entry, start, end int64, done func(extent
 		file.releaseInBackground()
 		return false
 	}
+	s.submitRead(file, start, end, func(extent, pooled []byte) {
+		finishOperation()
+		done(extent, pooled)
+	})
+	return true
+}
+
+// submitRead releases file, and then calls done, with nil slices after a failure.
+func (s *Store) submitRead(file *sharedFile, start, end int64, done func(extent, pooled []byte)) {
 	offset := alignDown(start)
 	target, pooled := getAlignedBuffer(alignUp(end) - offset)
 	s.reads.startedCount.Add(1)
 	finish := func(count int) {
 		s.reads.finishedCount.Add(1) // After a failure, the caller reads again.
-		finishOperation()
 		if file.releaseInBackground(); int64(count) >= end-offset {
 			done(target[start-offset:end-offset], pooled)
 			return
@@ -79,5 +89,4 @@ func (s *Store) startDirectRead(stored entry, start, end int64, done func(extent
 	if !s.options.AsyncReader.StartRead(file.Fd(), target, offset, finish) {
 		finish(0)
 	}
-	return true
 }

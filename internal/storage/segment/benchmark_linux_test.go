@@ -15,7 +15,9 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/platform/buffer"
+	"github.com/corvane/certkv/internal/platform/eventloop/eventlooptest"
 	"github.com/corvane/certkv/internal/platform/fileutil"
+	"github.com/corvane/certkv/internal/storage/aio"
 )
 
 func getCPUTime(b *testing.B) time.Duration {
@@ -142,4 +144,39 @@ func getHeapBytes() int {
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return int(stats.HeapAlloc)
+}
+
+// BenchmarkRepairReads reads every stride-th body of a segment, in chunks as a repair requests them.
+func BenchmarkRepairReads(b *testing.B) {
+	queue, err := aio.NewQueue(eventlooptest.StartLoop(b))
+	requireNoError(b, err)
+	defer queue.Close()
+	for _, size := range []int{256, 4 << 10, 24 << 10} {
+		store := openStore(b, Options{Directory: b.TempDir(), AsyncReader: queue})
+		bodies := makeBodies(0, (96<<20)/size, size)
+		requireNoError(b, store.Put(bodies))
+		for _, stride := range []int{1, 400} {
+			selected, _ := splitBodies(bodies, stride)
+			ids := getHashes(selected[:min(len(selected), (1<<20)/(size+1<<10))])
+			for _, isBatched := range []bool{false, true} {
+				b.Run(fmt.Sprintf("size=%d/stride=%d/batched=%t", size, stride, isBatched), func(b *testing.B) {
+					start, bodyCount := getCPUTime(b), 0
+					for b.Loop() {
+						if isBatched {
+							store.ReadBatch(ids, func() bool { return true }, func(body.StorageID, []byte) { bodyCount++ })
+							continue
+						}
+						for _, id := range ids {
+							data, err := store.ReadForRepair(id)
+							requireNoError(b, err)
+							buffer.Put(data)
+							bodyCount++
+						}
+					}
+					reportCPUTime(b, start, bodyCount, "cpu-us/body")
+				})
+			}
+		}
+		closeStore(b, store)
+	}
 }

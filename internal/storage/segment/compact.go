@@ -144,7 +144,7 @@ func selectFileEntries(entries []entry, fileID uint32) []entry {
 
 func (s *Store) compactSegment(fileID uint32, entries []entry, throttle func(byteCount int) error) error {
 	for len(entries) > 0 {
-		run, byteCount := selectRun(entries)
+		run, byteCount := scanRunLimits.selectRun(entries)
 		entries = entries[len(run):]
 		if throttle != nil {
 			if err := throttle(byteCount); err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,6 +120,8 @@ func (r *immediateReader) StartRead(descriptor uintptr, destination []byte, offs
 	return err == nil
 }
 
+func (*immediateReader) StartTogether(startReads func()) { startReads() }
+
 func TestStartReadLeavesFailuresToRead(t *testing.T) {
 	t.Parallel()
 	reader, value := &immediateReader{}, makeBody(1, 2*directRecordBytes)
@@ -141,4 +144,45 @@ func TestStartReadLeavesFailuresToRead(t *testing.T) {
 	}
 	reader.change = func(read []byte) int { return len(read) }
 	require.Equal(t, value.Data, readWithoutBlocking(store, value.StorageID))
+}
+
+func readBatch(store *Store, bodies []Body, shouldContinue func() bool) (found map[body.StorageID][]byte, readCount int) {
+	found = map[body.StorageID][]byte{}
+	readCount = store.ReadBatch(getHashes(bodies), shouldContinue, func(id body.StorageID, data []byte) { found[id] = slices.Clone(data) })
+	return found, readCount
+}
+
+func TestReadBatchJoinsNeighborsAndOmitsWhatItCannotSupply(t *testing.T) {
+	t.Parallel()
+	store := openDirectStore(t, &immediateReader{func(read []byte) int { return len(read) }})
+	first, second, oversized, absent := makeBodies(0, 50, 300), makeBodies(50, 50, 300), makeBody(100, MaxBatchedBodyBytes+1), makeBody(101, 300)
+	require.NoError(t, store.Put(slices.Concat(first, []Body{oversized}, second)))
+	corruptBody(t, store, first[7])
+	requested := slices.Concat(second, []Body{oversized, absent}, first)
+	slices.Reverse(requested)
+	found, readCount := readBatch(store, requested, func() bool { return true })
+	require.Equal(t, 2, readCount)
+	require.Len(t, found, 99)
+	for _, value := range slices.Concat(first[:7], first[8:], second) {
+		require.Equal(t, value.Data, found[value.StorageID])
+	}
+	_, err := store.ReadForRepair(first[7].StorageID)
+	require.ErrorIs(t, err, body.ErrCorrupt)
+}
+
+func TestReadBatchStopsBetweenWavesAndOmitsFailedReads(t *testing.T) {
+	t.Parallel()
+	callCount := 0
+	store := openDirectStore(t, &immediateReader{func(read []byte) int {
+		if callCount++; callCount == 1 {
+			return -int(unix.EIO)
+		}
+		return len(read)
+	}})
+	bodies := makeBodies(0, 4*maxWaveLength, 20<<10)
+	require.NoError(t, store.Put(bodies))
+	distant, _ := splitBodies(bodies, 2)
+	found, readCount := readBatch(store, distant, func() bool { return callCount == 0 })
+	require.Less(t, readCount, len(distant))
+	require.Len(t, found, readCount-1)
 }

@@ -11,14 +11,13 @@ import (
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
-const (
-	// maxCollectedEntries is the number of copies after which one pass over the index takes no
-	// further segment.
-	maxCollectedEntries = 1 << 17
-	// A run of records is read with one call. It ends at maxRunBytes or at a gap of maxRunGapBytes.
-	maxRunBytes    = 1 << 20
-	maxRunGapBytes = 256 << 10
-)
+// maxCollectedEntries is the number of copies after which one pass over the index takes no further segment.
+const maxCollectedEntries = 1 << 17
+
+// runLimits end a run of records, which is read with one call.
+type runLimits struct{ maxBytes, maxGapBytes int64 }
+
+var scanRunLimits = runLimits{maxBytes: 1 << 20, maxGapBytes: 256 << 10}
 
 // loadedCopy is a copy with its verified data, or one that is corrupt or unreadable.
 type loadedCopy struct {
@@ -35,19 +34,27 @@ func (s *Store) collectEntries(isSelected func(fileID uint32) bool) (entries []e
 		entries, more = s.index.appendEntries(entries, chunk, isSelected)
 		s.mutex.RUnlock()
 	}
-	slices.SortFunc(entries, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(a.fileID, b.fileID), cmp.Compare(a.offset, b.offset))
-	})
+	slices.SortFunc(entries, compareLocations)
 	return entries
 }
 
+func compareLocations(a, b entry) int {
+	return cmp.Or(cmp.Compare(a.fileID, b.fileID), cmp.Compare(a.offset, b.offset))
+}
+
+func getRunExtent(run []entry) (start, end int64) {
+	start, _ = run[0].getExtent()
+	_, end = run[len(run)-1].getExtent()
+	return start, end
+}
+
 // selectRun returns the first entries, at least one, that one read covers, and the size of that read.
-func selectRun(entries []entry) (run []entry, byteCount int) {
+func (l runLimits) selectRun(entries []entry) (run []entry, byteCount int) {
 	start, end := entries[0].getExtent()
 	count := 1
 	for ; count < len(entries) && entries[count].fileID == entries[0].fileID; count++ {
 		nextStart, nextEnd := entries[count].getExtent()
-		if nextEnd-start > maxRunBytes || nextStart-end > maxRunGapBytes {
+		if nextEnd-start > l.maxBytes || nextStart-end > l.maxGapBytes {
 			break
 		}
 		end = nextEnd
@@ -57,8 +64,7 @@ func selectRun(entries []entry) (run []entry, byteCount int) {
 
 // readRun passes to visit the copies of run that are still indexed. Their data is valid until it returns.
 func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
-	runStart, _ := run[0].getExtent()
-	_, runEnd := run[len(run)-1].getExtent()
+	runStart, runEnd := getRunExtent(run)
 	content, pooled, runErr := s.readFileExtent(run[0], runStart, runEnd, forVerification, diskqueue.Background)
 	defer buffer.Put(pooled)
 	copies := make([]loadedCopy, 0, len(run))
@@ -110,7 +116,7 @@ func (s *Store) Scrub(cursor uint32, visit func(ScrubResult) error) error {
 
 func (s *Store) scrubEntries(entries []entry, visit func(ScrubResult) error) error {
 	for len(entries) > 0 && !s.isClosed() {
-		run, _ := selectRun(entries)
+		run, _ := scanRunLimits.selectRun(entries)
 		entries = entries[len(run):]
 		if err := s.readRun(run, func(copies []loadedCopy) error { return s.verifyHashes(copies, run[0].fileID, visit) }); err != nil {
 			return err
