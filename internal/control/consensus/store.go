@@ -31,6 +31,7 @@ type Store struct {
 
 	id              uint64
 	path            string
+	cache           *blockCache // nil outside a host
 	options         *pebble.Options
 	tables          checksummedFS
 	compactions     compactionThrottle
@@ -85,7 +86,7 @@ func NewMemoryStore() (*Store, error) {
 func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, error) {
 	path := h.directory.getStorePath(groupID, storeID)
 	logger := h.options.Logger.With("store", path)
-	store := &Store{id: storeID, path: path, tables: checksummedFS{FS: h.options.FS}}
+	store := &Store{id: storeID, path: path, cache: h.blockCache, tables: checksummedFS{FS: h.options.FS}}
 	store.referenceCount.Store(1)
 	store.onClose = func(err error) {
 		if store.isDamaged.Load() {
@@ -104,7 +105,8 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 	}
 	monitor := &tableReadMonitor{FS: &store.tables, reportDamage: reportDamage}
 	options := makePebbleOptions(monitor, logger, h.options.MemTableBytes)
-	options.Cache, options.ErrorIfExists, options.ErrorIfNotExists = h.blockCache.Cache, isNew, !isNew
+	options.ErrorIfExists, options.ErrorIfNotExists = isNew, !isNew
+	h.blockCache.install(options)
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { reportDamage(info.Path, info.Details) }
 	store.compactions.install(options, h.options.Throttle)
 	options.EnsureDefaults()

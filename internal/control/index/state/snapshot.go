@@ -70,7 +70,7 @@ func (m *Machine) openSnapshot(shouldSkipMemtables func() bool) (Snapshot, error
 	if err := m.checkReadable(); err != nil {
 		return Snapshot{}, err
 	}
-	iterator, err := m.published.store.DB.NewIter(makeIteratorOptions(shouldSkipMemtables()))
+	iterator, err := m.published.store.DB.NewIter(m.published.makeIteratorOptions(shouldSkipMemtables()))
 	if err != nil {
 		return Snapshot{}, err
 	}
@@ -78,9 +78,8 @@ func (m *Machine) openSnapshot(shouldSkipMemtables func() bool) (Snapshot, error
 	return Snapshot{Summary: m.published, Iterator: iterator}, nil
 }
 
-func makeIteratorOptions(shouldSkipMemtables bool) *pebble.IterOptions {
-	// Lookups of absent keys and puts of new keys are common, so the last level's filters pay off.
-	return &pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: shouldSkipMemtables}
+func (s *Summary) makeIteratorOptions(shouldSkipMemtables bool) *pebble.IterOptions {
+	return &pebble.IterOptions{UseL6Filters: s.store.ShouldReadLastLevelFilters(), OnlyReadGuaranteedDurable: shouldSkipMemtables}
 }
 
 func (s *Snapshot) scan(keys store.Bounds, visit func(key, value []byte) bool) error {
@@ -161,7 +160,7 @@ func (m *Machine) LoadHeads(keys, heads [][]byte, indexes []int) (read Summary, 
 			if err := s.readHeads(keys, heads, indexes[:flushedCount]); err != nil || flushedCount == len(indexes) {
 				return err
 			}
-			s.Iterator.SetOptions(makeIteratorOptions(false))
+			s.Iterator.SetOptions(s.makeIteratorOptions(false))
 		}
 		return s.readHeads(keys, heads, indexes[flushedCount:])
 	})
