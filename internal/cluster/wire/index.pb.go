@@ -1645,10 +1645,12 @@ type GetGroupStatsResponse struct {
 	// The group waits for a route repair.
 	IsSuspended bool `protobuf:"varint,12,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	// The group lacks a floor that it had committed, and refuses requests.
-	IsRolledBack  bool         `protobuf:"varint,14,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
-	Clock         *ClockReport `protobuf:"bytes,20,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRolledBack bool         `protobuf:"varint,14,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	Clock        *ClockReport `protobuf:"bytes,20,opt,name=clock,proto3" json:"clock,omitempty"`
+	// An estimate of the keys that the migration has yet to visit. It is 0 only if no migration runs.
+	UnmigratedKeyCount uint64 `protobuf:"varint,21,opt,name=unmigrated_key_count,json=unmigratedKeyCount,proto3" json:"unmigrated_key_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetGroupStatsResponse) Reset() {
@@ -1735,6 +1737,13 @@ func (x *GetGroupStatsResponse) GetClock() *ClockReport {
 		return x.Clock
 	}
 	return nil
+}
+
+func (x *GetGroupStatsResponse) GetUnmigratedKeyCount() uint64 {
+	if x != nil {
+		return x.UnmigratedKeyCount
+	}
+	return 0
 }
 
 type ClockReport struct {
@@ -2042,7 +2051,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"ownedSpans\x12'\n" +
 	"\x0fattribute_bytes\x18\x04 \x03(\x04R\x0eattributeBytes\"1\n" +
 	"\x14GetGroupStatsRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\xb7\x02\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\xe9\x02\n" +
 	"\x15GetGroupStatsResponse\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\x12\x1f\n" +
 	"\vvalue_bytes\x18\x02 \x01(\x04R\n" +
@@ -2052,7 +2061,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\x05 \x01(\x01R\x0fwritesPerSecond\x12!\n" +
 	"\fis_suspended\x18\f \x01(\bR\visSuspended\x12$\n" +
 	"\x0eis_rolled_back\x18\x0e \x01(\bR\fisRolledBack\x12)\n" +
-	"\x05clock\x18\x14 \x01(\v2\x13.certkv.ClockReportR\x05clock\"\xb0\x01\n" +
+	"\x05clock\x18\x14 \x01(\v2\x13.certkv.ClockReportR\x05clock\x120\n" +
+	"\x14unmigrated_key_count\x18\x15 \x01(\x04R\x12unmigratedKeyCount\"\xb0\x01\n" +
 	"\vClockReport\x12\x17\n" +
 	"\astep_ms\x18\x01 \x01(\x03R\x06stepMs\x12!\n" +
 	"\fremaining_ms\x18\x02 \x01(\x03R\vremainingMs\x126\n" +

@@ -56,8 +56,10 @@ type IndexEntry struct {
 	InitialSpans     []*Span             `protobuf:"bytes,9,rep,name=initial_spans,json=initialSpans,proto3" json:"initial_spans,omitempty"`
 	IsSuspension     bool                `protobuf:"varint,14,opt,name=is_suspension,json=isSuspension,proto3" json:"is_suspension,omitempty"`
 	Repair           *RepairGroupRequest `protobuf:"bytes,15,opt,name=repair,proto3" json:"repair,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From feature level 3 on.
+	MigrationStep *MigrationStep `protobuf:"bytes,30,opt,name=migration_step,json=migrationStep,proto3" json:"migration_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexEntry) Reset() {
@@ -223,6 +225,120 @@ func (x *IndexEntry) GetRepair() *RepairGroupRequest {
 	return nil
 }
 
+func (x *IndexEntry) GetMigrationStep() *MigrationStep {
+	if x != nil {
+		return x.MigrationStep
+	}
+	return nil
+}
+
+// Rewrites heads in the compact format. It has no effect during a move or a suspension, or after the last step.
+type MigrationStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The progress after this step, or absent if it is the last.
+	Progress      *Migration `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrationStep) Reset() {
+	*x = MigrationStep{}
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrationStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrationStep) ProtoMessage() {}
+
+func (x *MigrationStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrationStep.ProtoReflect.Descriptor instead.
+func (*MigrationStep) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MigrationStep) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *MigrationStep) GetProgress() *Migration {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// Every head before next_key has the compact format.
+type Migration struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	NextKey         []byte                 `protobuf:"bytes,1,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	ScannedKeyCount uint64                 `protobuf:"varint,2,opt,name=scanned_key_count,json=scannedKeyCount,proto3" json:"scanned_key_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Migration) Reset() {
+	*x = Migration{}
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migration) ProtoMessage() {}
+
+func (x *Migration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migration.ProtoReflect.Descriptor instead.
+func (*Migration) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Migration) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *Migration) GetScannedKeyCount() uint64 {
+	if x != nil {
+		return x.ScannedKeyCount
+	}
+	return 0
+}
+
 // The wall clock that a group trusts: its elapsed time plus offset_ms.
 type AcceptedClock struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -247,7 +363,7 @@ type AcceptedClock struct {
 
 func (x *AcceptedClock) Reset() {
 	*x = AcceptedClock{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +375,7 @@ func (x *AcceptedClock) String() string {
 func (*AcceptedClock) ProtoMessage() {}
 
 func (x *AcceptedClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +388,7 @@ func (x *AcceptedClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptedClock.ProtoReflect.Descriptor instead.
 func (*AcceptedClock) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AcceptedClock) GetOffsetMs() int64 {
@@ -348,7 +464,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +476,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +489,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClockStep) GetSizeMs() int64 {
@@ -425,13 +541,15 @@ type Ownership struct {
 	Imports []*ImportRecord `protobuf:"bytes,113,rep,name=imports,proto3" json:"imports,omitempty"`
 	// Like an ImportRecord of all keys. It replaces those that imports no longer has.
 	RoutesEpochFloor uint64 `protobuf:"varint,114,opt,name=routes_epoch_floor,json=routesEpochFloor,proto3" json:"routes_epoch_floor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Present while heads from before feature level 3 may remain.
+	Migration     *Migration `protobuf:"bytes,10,opt,name=migration,proto3" json:"migration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +561,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +574,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ownership) GetFormatVersion() uint32 {
@@ -508,6 +626,13 @@ func (x *Ownership) GetRoutesEpochFloor() uint64 {
 	return 0
 }
 
+func (x *Ownership) GetMigration() *Migration {
+	if x != nil {
+		return x.Migration
+	}
+	return nil
+}
+
 // The group executes no write in span whose deadline_routes_epoch is below routes_epoch.
 type ImportRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -519,7 +644,7 @@ type ImportRecord struct {
 
 func (x *ImportRecord) Reset() {
 	*x = ImportRecord{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +656,7 @@ func (x *ImportRecord) String() string {
 func (*ImportRecord) ProtoMessage() {}
 
 func (x *ImportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +669,7 @@ func (x *ImportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRecord.ProtoReflect.Descriptor instead.
 func (*ImportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ImportRecord) GetSpan() *Span {
@@ -565,7 +690,7 @@ var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a#internal/cluster/wire/command.proto\x1a!internal/cluster/wire/index.proto\x1a(internal/cluster/wire/index_legacy.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xa2\x06\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a#internal/cluster/wire/command.proto\x1a!internal/cluster/wire/index.proto\x1a(internal/cluster/wire/index_legacy.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xe0\x06\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -591,7 +716,14 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\tmove_step\x18\b \x01(\v2\x17.certkv.StepMoveRequestR\bmoveStep\x121\n" +
 	"\rinitial_spans\x18\t \x03(\v2\f.certkv.SpanR\finitialSpans\x12#\n" +
 	"\ris_suspension\x18\x0e \x01(\bR\fisSuspension\x122\n" +
-	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\"\xe0\x02\n" +
+	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\x12<\n" +
+	"\x0emigration_step\x18\x1e \x01(\v2\x15.certkv.MigrationStepR\rmigrationStep\"R\n" +
+	"\rMigrationStep\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12-\n" +
+	"\bprogress\x18\x02 \x01(\v2\x11.certkv.MigrationR\bprogress\"R\n" +
+	"\tMigration\x12\x19\n" +
+	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12*\n" +
+	"\x11scanned_key_count\x18\x02 \x01(\x04R\x0fscannedKeyCount\"\xe0\x02\n" +
 	"\rAcceptedClock\x12\x1b\n" +
 	"\toffset_ms\x18\x01 \x01(\x03R\boffsetMs\x124\n" +
 	"\fpending_step\x18\x02 \x01(\v2\x11.certkv.ClockStepR\vpendingStep\x12 \n" +
@@ -607,7 +739,7 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
 	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\x12'\n" +
 	"\x0fis_contradicted\x18U \x01(\bR\x0eisContradicted\x12'\n" +
-	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\xb6\x02\n" +
+	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\xe7\x02\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +
@@ -615,7 +747,9 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\brecovery\x18\b \x01(\v2\x15.certkv.RecoveryStateR\brecovery\x12#\n" +
 	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12.\n" +
 	"\aimports\x18q \x03(\v2\x14.certkv.ImportRecordR\aimports\x12,\n" +
-	"\x12routes_epoch_floor\x18r \x01(\x04R\x10routesEpochFloor\"S\n" +
+	"\x12routes_epoch_floor\x18r \x01(\x04R\x10routesEpochFloor\x12/\n" +
+	"\tmigration\x18\n" +
+	" \x01(\v2\x11.certkv.MigrationR\tmigration\"S\n" +
 	"\fImportRecord\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12!\n" +
 	"\froutes_epoch\x18\x02 \x01(\x04R\vroutesEpochB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
@@ -632,41 +766,46 @@ func file_internal_cluster_wire_index_log_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_index_log_proto_rawDescData
 }
 
-var file_internal_cluster_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_wire_index_log_proto_goTypes = []any{
 	(*IndexEntry)(nil),         // 0: certkv.IndexEntry
-	(*AcceptedClock)(nil),      // 1: certkv.AcceptedClock
-	(*ClockStep)(nil),          // 2: certkv.ClockStep
-	(*Ownership)(nil),          // 3: certkv.Ownership
-	(*ImportRecord)(nil),       // 4: certkv.ImportRecord
-	(*LoggedCommand)(nil),      // 5: certkv.LoggedCommand
-	(*LoggedWrite)(nil),        // 6: certkv.LoggedWrite
-	(*StepMoveRequest)(nil),    // 7: certkv.StepMoveRequest
-	(*Span)(nil),               // 8: certkv.Span
-	(*RepairGroupRequest)(nil), // 9: certkv.RepairGroupRequest
-	(*ClockOffset)(nil),        // 10: certkv.ClockOffset
-	(*MoveProgress)(nil),       // 11: certkv.MoveProgress
-	(*RecoveryState)(nil),      // 12: certkv.RecoveryState
+	(*MigrationStep)(nil),      // 1: certkv.MigrationStep
+	(*Migration)(nil),          // 2: certkv.Migration
+	(*AcceptedClock)(nil),      // 3: certkv.AcceptedClock
+	(*ClockStep)(nil),          // 4: certkv.ClockStep
+	(*Ownership)(nil),          // 5: certkv.Ownership
+	(*ImportRecord)(nil),       // 6: certkv.ImportRecord
+	(*LoggedCommand)(nil),      // 7: certkv.LoggedCommand
+	(*LoggedWrite)(nil),        // 8: certkv.LoggedWrite
+	(*StepMoveRequest)(nil),    // 9: certkv.StepMoveRequest
+	(*Span)(nil),               // 10: certkv.Span
+	(*RepairGroupRequest)(nil), // 11: certkv.RepairGroupRequest
+	(*ClockOffset)(nil),        // 12: certkv.ClockOffset
+	(*MoveProgress)(nil),       // 13: certkv.MoveProgress
+	(*RecoveryState)(nil),      // 14: certkv.RecoveryState
 }
 var file_internal_cluster_wire_index_log_proto_depIdxs = []int32{
-	1,  // 0: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
-	5,  // 1: certkv.IndexEntry.commands:type_name -> certkv.LoggedCommand
-	6,  // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
-	7,  // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
-	8,  // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
-	9,  // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
-	2,  // 6: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
-	10, // 7: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
-	8,  // 8: certkv.Ownership.spans:type_name -> certkv.Span
-	11, // 9: certkv.Ownership.move:type_name -> certkv.MoveProgress
-	12, // 10: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
-	4,  // 11: certkv.Ownership.imports:type_name -> certkv.ImportRecord
-	8,  // 12: certkv.ImportRecord.span:type_name -> certkv.Span
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
+	7,  // 1: certkv.IndexEntry.commands:type_name -> certkv.LoggedCommand
+	8,  // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
+	9,  // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
+	10, // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
+	11, // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
+	1,  // 6: certkv.IndexEntry.migration_step:type_name -> certkv.MigrationStep
+	2,  // 7: certkv.MigrationStep.progress:type_name -> certkv.Migration
+	4,  // 8: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
+	12, // 9: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
+	10, // 10: certkv.Ownership.spans:type_name -> certkv.Span
+	13, // 11: certkv.Ownership.move:type_name -> certkv.MoveProgress
+	14, // 12: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
+	6,  // 13: certkv.Ownership.imports:type_name -> certkv.ImportRecord
+	2,  // 14: certkv.Ownership.migration:type_name -> certkv.Migration
+	10, // 15: certkv.ImportRecord.span:type_name -> certkv.Span
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_log_proto_init() }
@@ -685,7 +824,7 @@ func file_internal_cluster_wire_index_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_index_log_proto_rawDesc), len(file_internal_cluster_wire_index_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -642,6 +642,7 @@ func (m *GetGroupStatsResponse) CloneVT() *GetGroupStatsResponse {
 	r.IsSuspended = m.IsSuspended
 	r.IsRolledBack = m.IsRolledBack
 	r.Clock = m.Clock.CloneVT()
+	r.UnmigratedKeyCount = m.UnmigratedKeyCount
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1544,6 +1545,9 @@ func (this *GetGroupStatsResponse) EqualVT(that *GetGroupStatsResponse) bool {
 		return false
 	}
 	if !this.Clock.EqualVT(that.Clock) {
+		return false
+	}
+	if this.UnmigratedKeyCount != that.UnmigratedKeyCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3098,6 +3102,13 @@ func (m *GetGroupStatsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnmigratedKeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmigratedKeyCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Clock != nil {
 		size, err := m.Clock.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3925,6 +3936,9 @@ func (m *GetGroupStatsResponse) SizeVT() (n int) {
 	if m.Clock != nil {
 		l = m.Clock.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnmigratedKeyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnmigratedKeyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8189,6 +8203,25 @@ func (m *GetGroupStatsResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmigratedKeyCount", wireType)
+			}
+			m.UnmigratedKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnmigratedKeyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12724,6 +12757,25 @@ func (m *GetGroupStatsResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) e
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmigratedKeyCount", wireType)
+			}
+			m.UnmigratedKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnmigratedKeyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
