@@ -45,3 +45,7 @@ The leader could ask the other groups' voters, but must not wait for a group tha
 With the final scenario, the planted loss of all positions and the planted timeout each fail within the first 3 seeds (`test/planted`).
 On real processes, `rollback_with_silent_witnesses` gets 404 for 5 of 5 lost puts on 33871786, and 503 now.
 `write_erases_rollback_evidence` relied on the timeout to write without witnesses, and now runs `skip-witnesses` for that.
+
+**Open.** An independent model tester found that restored voters keep taking epochs while they wait (43 against the newest disks' 23), and running nodes keep that map when the newest disks return.
+No answer is wrong, but puts get 503. In one run, a restart of the storage nodes and the gateway made every value readable and puts succeed; the status was still degraded, with moving groups, after 40 s on a loaded machine.
+The rule that would end it: a node replaces a map that was never confirmed by a confirmed one of another branch, whatever its epoch. Pins and waits assume that epochs only rise, so that needs care.
