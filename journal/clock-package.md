@@ -15,10 +15,10 @@ A review also found that clocks that all start years ahead look like downtime, a
 | lines without tests | 33871786 | now |
 |---|---|---|
 | the ten files; now the five that connect the package | 1,215 | 580 |
-| `internal/cluster/clocks` | | 1,140 |
-| `bootclock`, and the sampling of uptimes | | 120 |
+| `internal/cluster/clocks` | | 1,160 |
+| `bootclock`, the sampling of uptimes, and a request's check | | 170 |
 
-So the code did not shrink: it grew by about 620 lines. About half of that is new behavior, [stopped clocks](stopped-clocks.md), [the earliest expiry](bugs/disputed-ttl-outlasts-outage.md) and the limit below.
+So the code did not shrink: it grew by about 700 lines. About half of that is new behavior, [stopped clocks](stopped-clocks.md), [the earliest expiry](bugs/disputed-ttl-outlasts-outage.md) and the limit below.
 The rest is the types and comments of the boundary.
 
 ## A wrong answer that the model already knew
