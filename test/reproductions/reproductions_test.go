@@ -37,9 +37,9 @@ var releasedCommits = []string{"33f4980", "77eb4b2", "33871786"}
 
 // exclusiveScripts need an idle machine, or use up a limit of the kernel that all clusters share.
 var exclusiveScripts = []string{
-	"kb28_domain_loss_overloads_control_links", "kb73_reconcile_overloads_control_links",
+	"domain_loss_overloads_control_links", "reconcile_overloads_control_links",
 	"node_loss_under_load", "domain_loss_under_load",
-	"kb30_starved_gateway_fails_late", "pipelining_expires_requests", "result_table_blocks_other_tenants",
+	"starved_gateway_fails_late", "pipelining_expires_requests", "result_table_blocks_other_tenants",
 }
 
 // loadDirectory holds the scripts that saturate several cores. They run one at a time, and only with -scripts all.
@@ -50,7 +50,7 @@ var progressDirectories = []string{"availability", "repair", loadDirectory}
 
 // additionalCorrectnessScripts are in progressDirectories, but fail on deleted data or a wrong answer too.
 var additionalCorrectnessScripts = []string{
-	"kb33_wrong_replica_stops_group", "kept_replica_overrides_successor", "missing_temporary_directory_truncates_list",
+	"wrong_replica_stops_group", "kept_replica_overrides_successor", "missing_temporary_directory_truncates_list",
 	"node_remove_succeeds_without_removal", "null_metadata_retry_refused_after_upgrade",
 	"readded_voter_deletes_restored_replicas", "restore_leaves_range_unrouted", "restored_voter_deletes_replicas",
 }

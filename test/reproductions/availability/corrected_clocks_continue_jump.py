@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The control clocks step 40 s back. The operator stops the control nodes for 5 s, corrects their clocks and starts them.
 
-Fails if, 100 s later and with every clock right, a live key gets 503 or the status names a clock (G30).
+Fails if, 100 s later and with every clock right, a live key gets 503 or the status names a clock.
 With CERTKV_OMIT_TRIGGER=1, the clocks are corrected before the stop.
 """
 import os

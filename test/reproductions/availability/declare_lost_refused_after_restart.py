@@ -1,6 +1,6 @@
 """One of three domains is lost, and the other machines restart, as after a power outage. The survivors' disks are intact.
 
-The two surviving voters cannot rejoin, so the manual prescribes `declare-lost`, which must work without a majority (T11).
+The two surviving voters cannot rejoin, so the manual prescribes `declare-lost`, which must work without a majority.
 With --running-gateway, the gateway does not restart, and the operator acts after 65 s.
 With --five-voters, three of five control nodes are lost. CERTKV_OMIT_TRIGGER=1 keeps c0 running.
 """

@@ -1,7 +1,7 @@
 """A control node loses its disk, and all control nodes restart, one of them with an old map.
 
 Spare node c4 is stopped. Voter c2 is drained and takes its groups back, under new replica ids. All control nodes stop, and c2 loses
-its disk. c4 and c2 start first. With every node running, the cluster must serve again (G15, G16).
+its disk. c4 and c2 start first. With every node running, the cluster must serve again.
 CERTKV_OMIT_TRIGGER=1 keeps c4 running until the others stop, so that its map is current.
 """
 import os

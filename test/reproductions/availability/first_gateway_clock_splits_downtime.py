@@ -2,7 +2,7 @@
 """All nodes are down for a day, which an offset of all clocks emulates. The control nodes start first, with right clocks.
 Of two gateways, the one whose clock is 2 minutes behind starts a moment before the right one.
 
-Fails if a key that expired in the downtime still gets 503 from the right gateway after 100 s (G43, X34).
+Fails if a key that expired in the downtime still gets 503 from the right gateway after 100 s.
 With CERTKV_OMIT_TRIGGER=1, the right gateway starts first.
 """
 import os

@@ -2,7 +2,7 @@
 """One of two gateways has a clock that is 50 s behind while the cluster runs; every other clock is right.
 The control nodes are down for 70 s.
 
-Fails if lists with expired keys still get 503 after 90 s; X34 admits 30 s (G29, G43).
+Fails if lists with expired keys still get 503 after 90 s; downtime must be accepted after 30 s.
 With CERTKV_OMIT_TRIGGER=1, every clock is right.
 """
 import os

@@ -1,6 +1,6 @@
 """The link between an index group's leader and one of its 2 other voters is cut. Both still reach the root leader.
 
-The group then needs the third voter, so `status --wait` must fail (O3), and succeed once the link is back.
+The group then needs the third voter, so `status --wait` must fail, and succeed once the link is back.
 CERTKV_OMIT_TRIGGER=1 keeps the link. Needs nft, and a network namespace of its own.
 """
 import os

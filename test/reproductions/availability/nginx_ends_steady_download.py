@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A client reads a value of 20 MiB through deploy/nginx.conf at 10 KiB/s, and never pauses. There is no fault.
 
-Fails if the download ends early (A34, A12). CERTKV_OMIT_TRIGGER=1 connects to the gateway directly. Needs nginx and openssl.
+Fails if the download ends early. CERTKV_OMIT_TRIGGER=1 connects to the gateway directly. Needs nginx and openssl.
 """
 import http.client
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two of 5 voters are down, and a third crashes and restarts. Fails if requests fail for as long as the two stay down (KB38).
+"""Two of 5 voters are down, and a third crashes and restarts. Fails if requests fail for as long as the two stay down.
 
 CERTKV_OMIT_TRIGGER=1 omits the restart.
 """

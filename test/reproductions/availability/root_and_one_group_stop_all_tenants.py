@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Three control nodes are killed. The root group and some index groups lose their majority; at least half keep it.
 
-Fails if a key of an index group with a majority gets 503 (G15, G21, X30, X33), through a restarted gateway or, within
+Fails if a key of an index group with a majority gets 503, through a restarted gateway or, within
 70 s, through one that keeps running. With CERTKV_OMIT_TRIGGER=1, only two of those nodes are killed.
 """
 import itertools

@@ -1,6 +1,6 @@
 """The control nodes crash, and one block of tenant records is damaged on every voter. The map's blocks and the logs are intact.
 
-`control salvage` must lose only those tenants (O41). CERTKV_OMIT_TRIGGER=1 stops the nodes with SIGTERM instead.
+`control salvage` must lose only those tenants. CERTKV_OMIT_TRIGGER=1 stops the nodes with SIGTERM instead.
 """
 import glob
 import os

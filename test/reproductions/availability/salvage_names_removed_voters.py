@@ -1,6 +1,6 @@
 """The three voters of an index group are replaced and removed. The new voters are then killed, and the first 4 KiB of each log are damaged.
 
-`control salvage --accept-rollback` must recover the keys of their intact stores (O41). CERTKV_OMIT_TRIGGER=1 replaces no voter.
+`control salvage --accept-rollback` must recover the keys of their intact stores. CERTKV_OMIT_TRIGGER=1 replaces no voter.
 """
 import glob
 import os

@@ -1,6 +1,6 @@
 """One bit of the first block of an index group's newest table is flipped on every voter. All other blocks and the logs are intact.
 
-`control salvage` must recover the readable keys (O41). CERTKV_OMIT_TRIGGER=1 flips a bit in a block of heads instead.
+`control salvage` must recover the readable keys. CERTKV_OMIT_TRIGGER=1 flips a bit in a block of heads instead.
 """
 import json
 import os

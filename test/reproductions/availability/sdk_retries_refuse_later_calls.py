@@ -2,7 +2,7 @@
 """One Cloudflare SDK client deletes a key repeatedly under the tenant's rate limit, so some calls succeed by a retry after 429.
 The limit is then removed, and the same client puts the key and deletes it, in sequence and without any fault.
 
-Fails if such a delete fails (G15, W2). CERTKV_OMIT_TRIGGER=1 sets no rate limit.
+Fails if such a delete fails. CERTKV_OMIT_TRIGGER=1 sets no rate limit.
 Usage: SCRIPT [SECONDS], for which the client repeats the delete once in 10 s between the two phases.
 """
 import os

@@ -1,6 +1,6 @@
 """Two control nodes of different domains are restored from their backups at new addresses, one after the other.
 
-The cluster is healthy in between, and there is no partition. Each node must rejoin (G15, G16). The fault needs the first restored
+The cluster is healthy in between, and there is no partition. Each node must rejoin. The fault needs the first restored
 process to win a tie of random ids, so the scenario is repeated. CERTKV_OMIT_TRIGGER=1 restores the second at its previous address.
 """
 import os

@@ -2,7 +2,7 @@
 """Clients read the first 12 MiB of a value quickly, which lets the kernel enlarge their receive buffers, and continue at 5 KiB/s without a pause.
 Their gateway gets SIGTERM.
 
-Fails if a download ends early (O15, A34). CERTKV_OMIT_TRIGGER=1 sends no SIGTERM.
+Fails if a download ends early. CERTKV_OMIT_TRIGGER=1 sends no SIGTERM.
 """
 import http.client
 import os

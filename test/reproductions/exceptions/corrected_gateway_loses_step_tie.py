@@ -2,7 +2,7 @@
 """One of two gateways is 3 s behind. All nodes but storage restart: that gateway with a right clock, and the control nodes
 and the other gateway a day ahead.
 
-Fails if a key with a TTL of an hour gets 404 (G8). With CERTKV_OMIT_TRIGGER=1, no gateway was behind.
+Fails if a key with a TTL of an hour gets 404. With CERTKV_OMIT_TRIGGER=1, no gateway was behind.
 """
 import os
 import time

@@ -2,7 +2,7 @@
 """Two of five gateways are 3 s behind. All nodes but storage restart: those two with right clocks, a third as before, and
 the control nodes and the other two gateways a day ahead. So three of five gateways are right.
 
-Fails if a key with a TTL of an hour gets 404 (G8). With CERTKV_OMIT_TRIGGER=1, no gateway was behind.
+Fails if a key with a TTL of an hour gets 404. With CERTKV_OMIT_TRIGGER=1, no gateway was behind.
 """
 import os
 import time

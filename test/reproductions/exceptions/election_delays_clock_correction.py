@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The control nodes are down for 25 s, and start with clocks that are an hour behind. The leader restarts, and the clocks are corrected.
 
-Fails if, 60 s later and with every clock right, the status names a clock or an expired key gets 503 (G30, O34).
+Fails if, 60 s later and with every clock right, the status names a clock or an expired key gets 503.
 With CERTKV_OMIT_TRIGGER=1, the leader does not restart.
 """
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The control nodes are down for 25 s, and start with clocks that are an hour behind. The gateway has a right clock.
 
-Fails if a put with If-Match or a renewal succeeds on a key whose TTL of 15 s ended during the outage (G1, G7, G29).
+Fails if a put with If-Match or a renewal succeeds on a key whose TTL of 15 s ended during the outage.
 With CERTKV_OMIT_TRIGGER=1, the clocks are right.
 """
 import os

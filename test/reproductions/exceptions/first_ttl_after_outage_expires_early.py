@@ -2,7 +2,7 @@
 """The control nodes are down for 25 s, and start with clocks that are an hour behind, which are corrected 8 s later.
 
 The gateway keeps running with a right clock, and clients put keys with a TTL of 40 s throughout the start.
-Fails if such a key gets 404 over 2 s before its TTL ends (G4, G8, G29). With CERTKV_OMIT_TRIGGER=1, the clocks are right.
+Fails if such a key gets 404 over 2 s before its TTL ends. With CERTKV_OMIT_TRIGGER=1, the clocks are right.
 Takes 4 minutes.
 """
 import os

@@ -3,7 +3,7 @@
 The control nodes restart with clocks that are 55 s ahead,
 and the two right gateways are paused until the new leader has heard the wrong one.
 
-Fails if a key gets 404 before its expiry (G8). With CERTKV_OMIT_TRIGGER=1, the third gateway's clock is right too.
+Fails if a key gets 404 before its expiry. With CERTKV_OMIT_TRIGGER=1, the third gateway's clock is right too.
 """
 import os
 import signal

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Three voters of the root group are killed, while the only index group keeps its majority.
 
-The gateway receives the same messages as in kb43_partitioned_gateway_accepts_revoked_token, so a fix of that bug must
+The gateway receives the same messages as in partitioned_gateway_accepts_revoked_token, so a fix of that bug must
 pass this script too. Fails if puts stop within 75 s. With CERTKV_OMIT_TRIGGER=1, no node is killed.
 """
 import os

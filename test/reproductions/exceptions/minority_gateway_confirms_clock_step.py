@@ -2,7 +2,7 @@
 """Two of three gateways have right clocks throughout. The control nodes and the third gateway share a bad time source:
 it steps 1 s forward three times, with a restart of the control nodes after each step, and then a day forward during a restart.
 
-Fails if a key with a TTL of an hour gets 404 (G8), which it still does after the clocks are corrected.
+Fails if a key with a TTL of an hour gets 404, which it still does after the clocks are corrected.
 With CERTKV_OMIT_TRIGGER=1, the three small steps are omitted.
 """
 import os

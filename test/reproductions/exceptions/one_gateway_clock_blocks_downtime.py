@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """All nodes are down for a day, which an offset of all clocks emulates. One of two gateways starts with a clock that is 2 minutes behind.
 
-Fails if a key that expired in the downtime still gets 503 from the right gateway after 75 s (G43).
+Fails if a key that expired in the downtime still gets 503 from the right gateway after 75 s.
 With CERTKV_OMIT_TRIGGER=1, both gateways have right clocks.
 """
 import os

@@ -2,7 +2,7 @@
 """All nodes restart. Of three gateways, the first to start has a clock that is an hour ahead; every other clock is right.
 It takes a put with a TTL of 40 s. Its clock is corrected, the others start, and the control nodes are then down for 45 s.
 
-Fails if the key gets 200 after its TTL (G8, G29, G30). With CERTKV_OMIT_TRIGGER=1, every clock is right.
+Fails if the key gets 200 after its TTL. With CERTKV_OMIT_TRIGGER=1, every clock is right.
 """
 import os
 import time

@@ -2,7 +2,7 @@
 """Every gateway's clock is right. The control nodes' clocks step 1 s forward three times, with a restart after each step.
 They then restart 55 s further ahead.
 
-Fails if a key gets 404 over 10 s before its expiry (G8). With CERTKV_OMIT_TRIGGER=1, the three small steps are omitted.
+Fails if a key gets 404 over 10 s before its expiry. With CERTKV_OMIT_TRIGGER=1, the three small steps are omitted.
 """
 import os
 import time

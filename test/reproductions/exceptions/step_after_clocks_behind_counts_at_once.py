@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The control nodes restart with clocks that are an hour behind. 30 s later, under the same leader, they step to 45 s ahead.
 
-The gateway has a right clock. Fails if a key gets 404 over 2 s before its expiry (G4, G8).
+The gateway has a right clock. Fails if a key gets 404 over 2 s before its expiry.
 With CERTKV_OMIT_TRIGGER=1, the nodes restart with right clocks.
 """
 import os

@@ -2,7 +2,7 @@
 and after the operator has skipped them.
 
 Clients put other keys throughout. The witnesses have the evidence on intact disks, so the rollback must be reported once
-they run (O36, docs/guarantees.md). CERTKV_OMIT_TRIGGER=1 sends no put once the witnesses start.
+they run (docs/guarantees.md). CERTKV_OMIT_TRIGGER=1 sends no put once the witnesses start.
 """
 import os
 import signal

@@ -2,7 +2,7 @@
 """Two of three gateways have clocks that are constantly 30 s behind, which the leader logs; g0 is right. The control nodes
 are down for 45 s, and restart with clocks that are 45 s behind. They are corrected after a get and a put with a TTL.
 
-Fails if the get returns a key after its expiry, or the new key gets 404 before its TTL ends (G8, G29).
+Fails if the get returns a key after its expiry, or the new key gets 404 before its TTL ends.
 With CERTKV_OMIT_TRIGGER=1, every gateway's clock is right.
 """
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An admin change that took effect must not get a refusal from the gateway's retry (refusals-have-no-effect, C22).
+"""An admin change that took effect must not get a refusal from the gateway's retry (refusals-have-no-effect).
 
 The root leader's packets to gateway g0 are dropped for 3 s after it has received two changes of one admin token: one pauses
 collection, and the other revokes that token. CERTKV_OMIT_TRIGGER=1 omits the partition.

@@ -1,6 +1,6 @@
 """One block of request totals is damaged on every voter of the root group, which is then salvaged.
 
-`control salvage` must keep the totals (T33) or report their loss (O41). CERTKV_OMIT_TRIGGER=1 salvages undamaged stores.
+`control salvage` must keep the totals or report their loss. CERTKV_OMIT_TRIGGER=1 salvages undamaged stores.
 """
 import os
 

@@ -1,6 +1,6 @@
 """Every voter loses the only table with the heads and references of 100 keys, and no log has their puts.
 
-`lost-keys.jsonl` must list each key that the salvage loses (O41).
+`lost-keys.jsonl` must list each key that the salvage loses.
 """
 import glob
 import json

@@ -1,6 +1,6 @@
 """Voter c0 stops, and c1 and c2 acknowledge more writes and stop cleanly. One bit of the first block of the newest table is flipped on each.
 
-`control salvage` must lose only the keys in lost-keys.jsonl (O41), since c1 and c2 can read the rest.
+`control salvage` must lose only the keys in lost-keys.jsonl, since c1 and c2 can read the rest.
 CERTKV_OMIT_TRIGGER=1 names the directory of c0 last instead of first.
 """
 import json

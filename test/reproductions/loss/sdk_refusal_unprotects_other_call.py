@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The delayed first attempt of an SDK's put must not replace a write that followed its acknowledged retry (B13, G19, W1).
+"""The delayed first attempt of an SDK's put must not replace a write that followed its acknowledged retry.
 
 An earlier, finished call put another value of the same length. Its first attempt got 429 from g0, and its retry succeeded on g1.
 CERTKV_OMIT_TRIGGER=1 gives that value a different length.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An SDK's retry must not undo a later write if the call has an Idempotency-Key, as docs/workers-kv.md advises (W1, B13).
+"""An SDK's retry must not undo a later write if the call has an Idempotency-Key, as docs/workers-kv.md advises.
 
 A put and a delete commit, and their replies are lost. Another client then writes both keys. With the SDKs' defaults, the
 last retry follows two timeouts of 60 s; this script sends it after 95 s, so it takes about 100 s.

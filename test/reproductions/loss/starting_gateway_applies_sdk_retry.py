@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An SDK's retry must not undo a later write (B13, W1), also if it reaches a gateway that has just started.
+"""An SDK's retry must not undo a later write, also if it reaches a gateway that has just started.
 
 Each round puts keys with marked first attempts, overwrites them, pauses one control node for 2 s and restarts the gateway.
 The retries arrive during the pause. The gateway asks random control nodes for its map and tenants, so the script makes several rounds.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """s0 starts with a bad sector at the end of its first segment's footer. Another program fills its ext4 filesystem, and most keys are deleted.
 
-Fails unless s0 compacts its second, intact segment within 60 s (G32). Needs root, for a loop device.
+Fails unless s0 compacts its second, intact segment within 60 s. Needs root, for a loop device.
 With CERTKV_OMIT_TRIGGER=1, no sector is bad.
 """
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A cluster is full of live data. Eight clients keep trying puts of 1 MiB, while one value is deleted every 2 s.
 
-Fails if a put is refused with another code than storage_full (A36). With CERTKV_OMIT_TRIGGER=1, nothing is deleted.
+Fails if a put is refused with another code than storage_full. With CERTKV_OMIT_TRIGGER=1, nothing is deleted.
 """
 import collections
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An idle cluster stores 5 small values on fast disks. All disks then need 40 ms per write. Later each write of s2 takes 900 ms, under 10 small puts per second.
 
-Fails if s2 is not suspect within 30 s (O23). CERTKV_OMIT_TRIGGER=1 omits the first values.
+Fails if s2 is not suspect within 30 s. CERTKV_OMIT_TRIGGER=1 omits the first values.
 """
 import contextlib
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """s0 starts without a COMMITS file, as at the upgrade from 77eb4b2, while another program has filled its XFS filesystem.
 
-Fails unless the cluster is healthy within 45 s after the space is freed, without a restart (G32). Needs root and mkfs.xfs.
+Fails unless the cluster is healthy within 45 s after the space is freed, without a restart. Needs root and mkfs.xfs.
 With CERTKV_OMIT_TRIGGER=1, the filesystem is not filled.
 """
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An idle cluster, whose disks need 40 ms per write, stores 3 values of 20 MiB. Then each write of s2 takes 900 ms, under 10 small puts per second.
 
-Fails if s2 is not suspect within 60 s (O23). CERTKV_OMIT_TRIGGER=1 omits the large values.
+Fails if s2 is not suspect within 60 s. CERTKV_OMIT_TRIGGER=1 omits the large values.
 """
 import contextlib
 import os

@@ -1,6 +1,6 @@
 """An admin token is revoked with an acknowledgment. All nodes crash, and two of three control nodes restart on their own intact disks.
 
-The revoked token must get 401 or 503 (T6). With --lagging, c0 is down during the revocation, and the crash is 6 s later.
+The revoked token must get 401 or 503. With --lagging, c0 is down during the revocation, and the crash is 6 s later.
 CERTKV_OMIT_TRIGGER=1 restarts all three control nodes.
 """
 import os

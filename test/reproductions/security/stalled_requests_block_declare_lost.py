@@ -1,6 +1,6 @@
 """Every survivor has restarted, so the gateway has no tenant directory. Clients without a valid token stall in the bodies of declarations.
 
-The operator's signed `declare-lost` must still be served (T11). CERTKV_OMIT_TRIGGER=1 opens no such request.
+The operator's signed `declare-lost` must still be served. CERTKV_OMIT_TRIGGER=1 opens no such request.
 """
 import contextlib
 import os

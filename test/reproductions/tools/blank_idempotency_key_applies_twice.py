@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The client's own retry of a put must not take effect twice if its idempotency key is a space (C1).
+"""The client's own retry of a put must not take effect twice if its idempotency key is a space.
 
 The first reply is lost, and another client deletes the key before the retry. A refusal of the key also passes.
 CERTKV_OMIT_TRIGGER=1 uses the idempotency key "call".

@@ -1,4 +1,4 @@
-"""KB11: a proxy delays a put that has no deadline. Its client times out, repeats the put and deletes the key. Correct: the key stays absent."""
+"""A proxy delays a put that has no deadline. Its client times out, repeats the put and deletes the key. Correct: the key stays absent."""
 import socket
 
 from cluster import BASE_PORT, CLUSTER_PORT_COUNT, Cluster, assert_behavior, require_setup, run_scenario

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Every clock is right. A group's leader is killed and its followers are paused for 25 s. Two of three gateways end during the pause.
 
-Fails if a key that expired in the outage gets 503 once other keys are readable, or the status reports clocks (X34, O33).
+Fails if a key that expired in the outage gets 503 once other keys are readable, or the status reports clocks.
 With CERTKV_OMIT_TRIGGER=1, those gateways end before the pause.
 """
 import os

@@ -2,7 +2,7 @@
 """All nodes are down for 65 s. The only gateway starts with a clock that is 25 s ahead; every other clock is right.
 Once the downtime has counted, it takes a put with a TTL of 20 s. Its clock is corrected, and the control nodes are down for 22 s.
 
-Fails if the key gets 200 after its TTL (G8, G29, G30). With CERTKV_OMIT_TRIGGER=1, every clock is right.
+Fails if the key gets 200 after its TTL. With CERTKV_OMIT_TRIGGER=1, every clock is right.
 """
 import os
 import time

@@ -6,7 +6,7 @@ Fails if the tenant's total lacks some of them 30 s later. With CERTKV_OMIT_TRIG
 import os
 
 from cluster import run_scenario
-from kb54_killed_gateway_loses_request_counts import check_read_count
+from killed_gateway_loses_request_counts import check_read_count
 
 os.environ.pop("RUNTIME_DIRECTORY", None)
 run_scenario(check_read_count)

@@ -2,7 +2,7 @@
 """The last gateway's clock is 50 s behind, which the leader logs; every other clock is right. The control nodes are down
 for 70 s, during which that gateway's clock loses another 4 s.
 
-Fails if lists with expired keys still get 503 after 75 s; X34 admits 30 s (G29, G43).
+Fails if lists with expired keys still get 503 after 75 s; downtime must be accepted after 30 s.
 With CERTKV_OMIT_TRIGGER=1, the gateway's error is constant. CERTKV_GATEWAY_COUNT=1 tests a cluster's only gateway, 10 s behind.
 """
 import os

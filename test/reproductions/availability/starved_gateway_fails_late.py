@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A gateway gets a fraction of one core, as under a host's steal time, and is offered more uncached gets than it can serve.
 
-Fails if a get fails only at its deadline (KB30), or if a probe's reply takes over 10 s (KB49, KB58).
+Fails if a get fails only at its deadline, or if a probe's reply takes over 10 s.
 With CERTKV_OMIT_TRIGGER=1 the rate is low. Usage: SCRIPT [RATE]
 """
 import collections

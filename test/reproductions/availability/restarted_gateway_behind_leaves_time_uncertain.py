@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """All nodes are down for 20 s. The only gateway starts with a clock that is 15 s behind; every other clock is right.
 
-Fails if a get of a key that expired 2 s ago still gets 503 a minute after the restart (G29, G43).
+Fails if a get of a key that expired 2 s ago still gets 503 a minute after the restart.
 With CERTKV_OMIT_TRIGGER=1, every clock is right.
 """
 import os
