@@ -52,7 +52,7 @@ func (s *scenario) damageLogStart(name string) {
 	s.zeroFilePart(s.listReplicaFiles(name, "log/*.log")[0], 8<<10, func(int) int { return 64 })
 }
 
-// salvageGroup follows docs/operations.md for stopped voters.
+// salvageGroup follows docs/recovery.md for stopped voters.
 func (s *scenario) salvageGroup(group admin.Group, flags ...string) (report string, lostKeys map[string]bool) {
 	outputDirectory := filepath.Join(s.t.TempDir(), "salvaged")
 	arguments := append([]string{"control", "salvage", "--group", fmt.Sprint(group.ID), "--output", outputDirectory}, flags...)

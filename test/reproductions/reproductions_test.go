@@ -99,10 +99,10 @@ func readText(t *testing.T, path string) string {
 }
 
 func TestEachExpectedFailureHasAScriptAndAKnownIssue(t *testing.T) {
-	paths, readme := listScripts(t), readText(t, "../../README.md")
+	paths, knownIssues := listScripts(t), readText(t, "../../docs/known-issues.md")
 	for _, name := range listExpectedFailures(t) {
 		require.True(t, slices.ContainsFunc(paths, func(path string) bool { return getScriptName(path) == name }), "no script has name=%s", name)
-		require.True(t, strings.Contains(readme, "`"+name+"`"), "README.md has no known issue with name=%s", name)
+		require.True(t, strings.Contains(knownIssues, "`"+name+"`"), "known-issues.md has no known issue with name=%s", name)
 	}
 }
 

@@ -15,7 +15,7 @@ from shipped_nginx import run_nginx
 
 HAS_TRIGGER = os.environ.get("CERTKV_OMIT_TRIGGER") != "1"
 PROXY_PORT = BASE_PORT + CLUSTER_PORT_COUNT
-DETECTION_SECONDS = 12  # docs/operations.md permits a load balancer 10 s.
+DETECTION_SECONDS = 12  # docs/deployment.md permits a load balancer 10 s.
 
 
 def partition_address(address):

@@ -24,7 +24,7 @@ def check_scenario():
         cluster.start_nodes("g0")
         require_setup(wait_until(lambda: cluster.client.put_key("direct", "value").status == 200, 30), "g0 refused puts for 30 s")
         cluster.signal_node("g1", signal.SIGSTOP)
-        time.sleep(10)  # docs/operations.md expects a proxy to notice a failure within 10 s.
+        time.sleep(10)  # docs/deployment.md expects a proxy to notice a failure within 10 s.
         environment = {"CERTKV_ENDPOINTS": ",".join(f"http://{cluster.get_address(name)}" for name in cluster.gateway_names), "CERTKV_TOKEN": cluster.client.token}
 
         def run_put(index):

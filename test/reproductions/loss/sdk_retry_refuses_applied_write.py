@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An SDK's call whose first attempt committed must not end with a refusal, which means "no effect" (W1, refusals-have-no-effect).
+"""An SDK's call whose first attempt committed must not end with a refusal, which means "no effect" (refusals-have-no-effect).
 
 The reply to each first attempt is lost, and the SDK retries. Nobody else writes. The cases are a put with If-None-Match: *,
 a put with If-Match, and a put that fills the tenant's quota. CERTKV_OMIT_TRIGGER=1 loses each first attempt instead of its reply.
