@@ -109,7 +109,7 @@ func (w *world) runShortRollback() {
 func (w *world) erasePositions(storageNodes []*node) {
 	for _, n := range storageNodes {
 		w.crashNode(n, false)
-		requireNoError(n.disk.files.Remove(path.Join(dataDirectory, commitfile.Name)))
+		requireNoError(n.disk.files.RemoveAll(path.Join(dataDirectory, commitfile.Name))) // A new disk has no such file.
 		w.startNode(n)
 	}
 }
