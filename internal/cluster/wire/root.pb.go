@@ -655,8 +655,10 @@ type HeartbeatRequest struct {
 	UnregisteredWriters map[uint64]uint32 `protobuf:"bytes,54,rep,name=unregistered_writers,json=unregisteredWriters,proto3" json:"unregistered_writers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The unregistered_writers that an earlier root leader had not resolved.
 	RepeatedWriters map[uint64]uint32 `protobuf:"bytes,80,rep,name=repeated_writers,json=repeatedWriters,proto3" json:"repeated_writers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The epoch of the node's map if that is unconfirmed or contradicted, and otherwise 0.
+	UntrustedMapEpoch uint64 `protobuf:"varint,81,opt,name=untrusted_map_epoch,json=untrustedMapEpoch,proto3" json:"untrusted_map_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -806,6 +808,13 @@ func (x *HeartbeatRequest) GetRepeatedWriters() map[uint64]uint32 {
 		return x.RepeatedWriters
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetUntrustedMapEpoch() uint64 {
+	if x != nil {
+		return x.UntrustedMapEpoch
+	}
+	return 0
 }
 
 // A gateway's writes to one storage node since its previous heartbeat.
@@ -1390,7 +1399,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x13refused_replica_ids\x18\x81\x01 \x03(\v2+.certkv.ControlStats.RefusedReplicaIdsEntryR\x11refusedReplicaIds\x1aD\n" +
 	"\x16RefusedReplicaIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa9\b\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
@@ -1408,7 +1417,8 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x14pending_write_age_ms\x184 \x01(\rR\x11pendingWriteAgeMs\x12\x14\n" +
 	"\x05nonce\x185 \x01(\x06R\x05nonce\x12d\n" +
 	"\x14unregistered_writers\x186 \x03(\v21.certkv.HeartbeatRequest.UnregisteredWritersEntryR\x13unregisteredWriters\x12X\n" +
-	"\x10repeated_writers\x18P \x03(\v2-.certkv.HeartbeatRequest.RepeatedWritersEntryR\x0frepeatedWriters\x1aF\n" +
+	"\x10repeated_writers\x18P \x03(\v2-.certkv.HeartbeatRequest.RepeatedWritersEntryR\x0frepeatedWriters\x12.\n" +
+	"\x13untrusted_map_epoch\x18Q \x01(\x04R\x11untrustedMapEpoch\x1aF\n" +
 	"\x18UnregisteredWritersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +

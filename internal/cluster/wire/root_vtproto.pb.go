@@ -216,6 +216,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.IsFinal = m.IsFinal
 	r.PendingWriteAgeMs = m.PendingWriteAgeMs
 	r.Nonce = m.Nonce
+	r.UntrustedMapEpoch = m.UntrustedMapEpoch
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReconcileReport, len(rhs))
 		for k, v := range rhs {
@@ -839,6 +840,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.UntrustedMapEpoch != that.UntrustedMapEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1654,6 +1658,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntrustedMapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntrustedMapEpoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.RepeatedWriters) > 0 {
 		for k := range m.RepeatedWriters {
@@ -2657,6 +2668,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			mapEntrySize := 1 + 8 + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.UntrustedMapEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntrustedMapEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5053,6 +5067,25 @@ func (m *HeartbeatRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RepeatedWriters[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntrustedMapEpoch", wireType)
+			}
+			m.UntrustedMapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntrustedMapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8467,6 +8500,25 @@ func (m *HeartbeatRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			}
 			m.RepeatedWriters[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntrustedMapEpoch", wireType)
+			}
+			m.UntrustedMapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntrustedMapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

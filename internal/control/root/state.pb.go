@@ -455,6 +455,7 @@ type Command struct {
 	//	*Command_ConfirmHistory
 	//	*Command_AddHolder
 	//	*Command_RaiseGeneration
+	//	*Command_SupersedeEpoch
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -820,6 +821,15 @@ func (x *Command) GetRaiseGeneration() uint64 {
 	return 0
 }
 
+func (x *Command) GetSupersedeEpoch() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SupersedeEpoch); ok {
+			return x.SupersedeEpoch
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -956,6 +966,11 @@ type Command_RaiseGeneration struct {
 	RaiseGeneration uint64 `protobuf:"varint,50,opt,name=raise_generation,json=raiseGeneration,proto3,oneof"`
 }
 
+type Command_SupersedeEpoch struct {
+	// From feature level 3 on: raises the epoch above this one, of a discarded map that a node holds.
+	SupersedeEpoch uint64 `protobuf:"varint,85,opt,name=supersede_epoch,json=supersedeEpoch,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Kind() {}
 
 func (*Command_RegisterNode) isCommand_Kind() {}
@@ -1019,6 +1034,8 @@ func (*Command_ConfirmHistory) isCommand_Kind() {}
 func (*Command_AddHolder) isCommand_Kind() {}
 
 func (*Command_RaiseGeneration) isCommand_Kind() {}
+
+func (*Command_SupersedeEpoch) isCommand_Kind() {}
 
 // A command that took effect, with what the answer to its repetition needs.
 type RequestResult struct {
@@ -2601,6 +2618,60 @@ func (x *AddRequestCounts) GetCounts() *wire.RequestCounts {
 	return nil
 }
 
+// From feature level 3 on: the new totals of the tenants whose counts one entry has changed. See RequestTotals.
+type RecentTotals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts these records from 1.
+	Sequence      uint64              `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Totals        *wire.RequestCounts `protobuf:"bytes,2,opt,name=totals,proto3" json:"totals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentTotals) Reset() {
+	*x = RecentTotals{}
+	mi := &file_internal_control_root_state_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentTotals) ProtoMessage() {}
+
+func (x *RecentTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentTotals.ProtoReflect.Descriptor instead.
+func (*RecentTotals) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RecentTotals) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RecentTotals) GetTotals() *wire.RequestCounts {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
 var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
@@ -2644,7 +2715,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\tbranch_id\x18\n" +
 	" \x01(\x06R\bbranchId\x12#\n" +
 	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12\x17\n" +
-	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xbc\x11\n" +
+	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xe7\x11\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +
@@ -2697,7 +2768,8 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x0fconfirm_history\x18) \x01(\v2\r.certkv.EmptyH\x00R\x0econfirmHistory\x127\n" +
 	"\n" +
 	"add_holder\x18* \x01(\v2\x16.certkv.root.AddHolderH\x00R\taddHolder\x12+\n" +
-	"\x10raise_generation\x182 \x01(\x04H\x00R\x0fraiseGenerationB\x06\n" +
+	"\x10raise_generation\x182 \x01(\x04H\x00R\x0fraiseGeneration\x12)\n" +
+	"\x0fsupersede_epoch\x18U \x01(\x04H\x00R\x0esupersedeEpochB\x06\n" +
 	"\x04kindB\x11\n" +
 	"\x0f_replaced_epoch\"\xc5\x01\n" +
 	"\rRequestResult\x12\x1d\n" +
@@ -2831,7 +2903,10 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x10AddRequestCounts\x124\n" +
 	"\n" +
 	"report_ids\x18\x01 \x03(\v2\x15.certkv.root.ReportIDR\treportIds\x12-\n" +
-	"\x06counts\x18\x02 \x01(\v2\x15.certkv.RequestCountsR\x06countsB1Z/github.com/corvane/certkv/internal/control/rootb\x06proto3"
+	"\x06counts\x18\x02 \x01(\v2\x15.certkv.RequestCountsR\x06counts\"Y\n" +
+	"\fRecentTotals\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12-\n" +
+	"\x06totals\x18\x02 \x01(\v2\x15.certkv.RequestCountsR\x06totalsB1Z/github.com/corvane/certkv/internal/control/rootb\x06proto3"
 
 var (
 	file_internal_control_root_state_proto_rawDescOnce sync.Once
@@ -2845,7 +2920,7 @@ func file_internal_control_root_state_proto_rawDescGZIP() []byte {
 	return file_internal_control_root_state_proto_rawDescData
 }
 
-var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_control_root_state_proto_goTypes = []any{
 	(*Header)(nil),                 // 0: certkv.root.Header
 	(*Progress)(nil),               // 1: certkv.root.Progress
@@ -2878,34 +2953,35 @@ var file_internal_control_root_state_proto_goTypes = []any{
 	(*RevokeToken)(nil),            // 28: certkv.root.RevokeToken
 	(*ReportID)(nil),               // 29: certkv.root.ReportID
 	(*AddRequestCounts)(nil),       // 30: certkv.root.AddRequestCounts
-	(*wire.Settings)(nil),          // 31: certkv.Settings
-	(*wire.Token)(nil),             // 32: certkv.Token
-	(*wire.History)(nil),           // 33: certkv.History
-	(*wire.Node)(nil),              // 34: certkv.Node
-	(*wire.Empty)(nil),             // 35: certkv.Empty
-	(*wire.ReplicaMembership)(nil), // 36: certkv.ReplicaMembership
-	(*wire.Tenant)(nil),            // 37: certkv.Tenant
-	(*wire.Span)(nil),              // 38: certkv.Span
-	(*wire.MapDelta)(nil),          // 39: certkv.MapDelta
-	(wire.NodeState)(0),            // 40: certkv.NodeState
-	(*wire.HistoryPoint)(nil),      // 41: certkv.HistoryPoint
-	(*wire.Route)(nil),             // 42: certkv.Route
-	(wire.TenantState)(0),          // 43: certkv.TenantState
-	(*wire.ProcessStart)(nil),      // 44: certkv.ProcessStart
-	(*wire.RequestCounts)(nil),     // 45: certkv.RequestCounts
+	(*RecentTotals)(nil),           // 31: certkv.root.RecentTotals
+	(*wire.Settings)(nil),          // 32: certkv.Settings
+	(*wire.Token)(nil),             // 33: certkv.Token
+	(*wire.History)(nil),           // 34: certkv.History
+	(*wire.Node)(nil),              // 35: certkv.Node
+	(*wire.Empty)(nil),             // 36: certkv.Empty
+	(*wire.ReplicaMembership)(nil), // 37: certkv.ReplicaMembership
+	(*wire.Tenant)(nil),            // 38: certkv.Tenant
+	(*wire.Span)(nil),              // 39: certkv.Span
+	(*wire.MapDelta)(nil),          // 40: certkv.MapDelta
+	(wire.NodeState)(0),            // 41: certkv.NodeState
+	(*wire.HistoryPoint)(nil),      // 42: certkv.HistoryPoint
+	(*wire.Route)(nil),             // 43: certkv.Route
+	(wire.TenantState)(0),          // 44: certkv.TenantState
+	(*wire.ProcessStart)(nil),      // 45: certkv.ProcessStart
+	(*wire.RequestCounts)(nil),     // 46: certkv.RequestCounts
 }
 var file_internal_control_root_state_proto_depIdxs = []int32{
-	31, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
-	32, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
-	33, // 2: certkv.root.Header.history:type_name -> certkv.History
+	32, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
+	33, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
+	34, // 2: certkv.root.Header.history:type_name -> certkv.History
 	4,  // 3: certkv.root.Entry.commands:type_name -> certkv.root.Command
 	7,  // 4: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
-	34, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
+	35, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
 	8,  // 6: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
 	9,  // 7: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
 	10, // 8: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
 	11, // 9: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
-	35, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
+	36, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
 	14, // 11: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
 	15, // 12: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
 	17, // 13: certkv.root.Command.place_first:type_name -> certkv.root.Placement
@@ -2913,41 +2989,42 @@ var file_internal_control_root_state_proto_depIdxs = []int32{
 	18, // 15: certkv.root.Command.report_done:type_name -> certkv.root.ReportDone
 	19, // 16: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
 	20, // 17: certkv.root.Command.record_gaps:type_name -> certkv.root.RecordGaps
-	35, // 18: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
+	36, // 18: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
 	21, // 19: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
 	21, // 20: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
 	22, // 21: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
 	23, // 22: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
 	24, // 23: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
 	6,  // 24: certkv.root.Command.record_move:type_name -> certkv.root.RequestedMove
-	36, // 25: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
-	37, // 26: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
+	37, // 25: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
+	38, // 26: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
 	25, // 27: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
 	26, // 28: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
 	27, // 29: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
 	28, // 30: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
 	30, // 31: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
 	12, // 32: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
-	35, // 33: certkv.root.Command.confirm_history:type_name -> certkv.Empty
+	36, // 33: certkv.root.Command.confirm_history:type_name -> certkv.Empty
 	13, // 34: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
 	6,  // 35: certkv.root.RequestResult.move:type_name -> certkv.root.RequestedMove
-	38, // 36: certkv.root.RequestedMove.span:type_name -> certkv.Span
-	39, // 37: certkv.root.Initialize.map:type_name -> certkv.MapDelta
-	32, // 38: certkv.root.Initialize.admin_token:type_name -> certkv.Token
-	40, // 39: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
-	41, // 40: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
+	39, // 36: certkv.root.RequestedMove.span:type_name -> certkv.Span
+	40, // 37: certkv.root.Initialize.map:type_name -> certkv.MapDelta
+	33, // 38: certkv.root.Initialize.admin_token:type_name -> certkv.Token
+	41, // 39: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
+	42, // 40: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
 	16, // 41: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
-	42, // 42: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
-	43, // 43: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
-	32, // 44: certkv.root.AddToken.token:type_name -> certkv.Token
-	44, // 45: certkv.root.ReportID.process_start:type_name -> certkv.ProcessStart
+	43, // 42: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
+	44, // 43: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
+	33, // 44: certkv.root.AddToken.token:type_name -> certkv.Token
+	45, // 45: certkv.root.ReportID.process_start:type_name -> certkv.ProcessStart
 	29, // 46: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
-	45, // 47: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	46, // 47: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
+	46, // 48: certkv.root.RecentTotals.totals:type_name -> certkv.RequestCounts
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_root_state_proto_init() }
@@ -2988,6 +3065,7 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_ConfirmHistory)(nil),
 		(*Command_AddHolder)(nil),
 		(*Command_RaiseGeneration)(nil),
+		(*Command_SupersedeEpoch)(nil),
 	}
 	file_internal_control_root_state_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_control_root_state_proto_msgTypes[15].OneofWrappers = []any{}
@@ -2998,7 +3076,7 @@ func file_internal_control_root_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_root_state_proto_rawDesc), len(file_internal_control_root_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
