@@ -13,3 +13,4 @@ protoc \
   "$@" "${schemas[@]}"
 # The generated decoders have a local variable named wire, which would hide the package of that name.
 sed -i -E 's/^\twire "/\twirepb "/; s/\bwire\.([A-Z])/wirepb.\1/g' internal/control/root/state_vtproto.pb.go
+gofmt -w internal/control/root/state_vtproto.pb.go
