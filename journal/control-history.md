@@ -52,11 +52,4 @@ None of the rejected ones was built; each failed on paper.
 
 ## The mechanism
 
-Raft assumes that a voter never forgets, but a node cannot tell that its disk was rolled back. So at every start, each replica **rejoins**: it has its peers raise
-the term, which voids its earlier votes and acknowledgements, and it serves nothing until its log is as new as theirs (`consensus/protocol/rejoin.go`).
-Damaged state is set aside and treated as empty. Only `control init` creates a cluster, so an empty directory never starts an empty store.
-
-If all voters go back in time, the evidence is elsewhere. Each term of the root group adds a **branch** with a random id to the map's **history** (`clustermap/history.go`).
-A storage node saves its branch and epoch before it deletes, and every node reports its own. One that the history lacks is a **mismatch**, which stops the cluster (`control/root/history.go`).
-Each fence requires the previous one, so an index group that has lost one refuses requests (`control/index/history.go`). When an operator starts a new history,
-storage nodes become previous members wherever they hold unassigned copies, and delete nothing before that (`storage/reconcile/history.go`).
+[docs/design/rollbacks.md](../docs/design/rollbacks.md) has this.

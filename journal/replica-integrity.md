@@ -129,15 +129,8 @@ so the fault model requires memory with ECC instead.
 
 ## The mechanism
 
-A store opens only if its MANIFEST is valid up to its synced length (`consensus/manifest.go`). Any failed read of a table sets the store aside, and the replica rejoins empty.
-
-Every 6 hours a leader logs a **scrub** entry. Each replica then verifies its files from disk, at 32 MiB/s, and hashes its records as of that entry (`consensus/scrub.go`).
-A replica whose **digest** differs from a majority's replaces its store. So does one with an unreadable file, once the group can restore it (`consensus/digests.go`).
-If a majority agrees only on the heads, every replica computes its reverse index and usage from them again (`consensus/rebuild.go`).
-A snapshot starts only after a scrub in which a second voter had the leader's digest, unless no other voter answers (`consensus/snapshot_gate.go`).
-Its receiver counts toward no majority of digests and no deletion until a further scrub has confirmed it.
+[docs/design/replica-integrity.md](../docs/design/replica-integrity.md) has this.
 
 ## Limits of the scrub
 
-- **A replica has a damaged file.** It is replaced at its start, at the first failed read or by the next scrub. The fault lasts until then. Tables that a store lost under 0.1.0 count as wrong records, and a group serves after the upgrade only once a scrub has confirmed its leader.
-- **A replica has a wrong record with a valid checksum.** The next scrub, within 6 hours, replaces it. So does its next start, before which it is not used, if the record is the root group's or describes a whole index group. Without a majority of equal digests, as when another of 3 voters needs a snapshot, none is replaced, and the status is unhealthy. A leader whose digest conflicts with one voter's and matches no other's answers 503, except for the status. If that replica leads before the scrub, reads of the record's key may be wrong, and so may the outcome of its conditional writes and renewals, which the other replicas decide by themselves. If every other voter in turn needs its snapshot while no second digest is available, the record reaches all of them; the scrub still finds a lost head or reference, so no body is deleted, and the group answers 503 until a salvage. If a majority has equal heads, only its references or usage are wrong, and no consistent replica contradicts it, the group computes them again, with 503 for about three scans of its store.
+[docs/design/replica-integrity.md#limits](../docs/design/replica-integrity.md#limits) has this.

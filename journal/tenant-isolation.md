@@ -298,23 +298,7 @@ comparison differ from the write. The prober must know all of the bytes. No chea
 
 ## The units of a share
 
-One tenant may hold 90% of a gateway's memory budget, and all but one or 10% of a control node's list workers. What becomes free goes to the tenant that holds the least.
-
-CPU time and bandwidth are limited only under congestion: when over 2% of a gateway's lookups take 6 ms longer than the fastest ones. Each tenant then gets two shares, which shrink until
-the congestion ends and grow after that. Each is at least 10,000 units per second and core, counting at least 4 cores. A tenant that is alone is not limited.
-
-| Share | Work | Units | Burst |
-|---|---|---|---|
-| requests | get, HEAD or list | 1 | 2,000 units |
-| | any other request | 12, plus 1 per KiB of a body of up to 32 KiB | |
-| sized work | upload above 32 KiB | 1 per KiB, and twice that beyond its first MiB | 3 uploads of 25 MiB |
-| | download above 32 KiB | 1 per 32 KiB, and 6 times that beyond its first MiB | |
-| | list | 1 per 24 keys returned | |
-| | each key of a Workers KV bulk request | as for one get or put | |
-
-Work beyond a share waits, and is counted in `certkv_gateway_share_delays_total`. After 4.5 s it gets 503 `overloaded`.
-A waiting request ends when its client resets the connection. A client that shuts down only its sending side gets its response.
-Waits for the fair share and for memory count toward the response time, also before a value is read. Each may take half of the remaining time.
+[docs/design/fair-share.md](../docs/design/fair-share.md) has this.
 
 ## Shedding load
 
