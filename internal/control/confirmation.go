@@ -17,7 +17,7 @@ const (
 )
 
 // confirmTenants sets areTenantsConfirmed once the tenant directory has every revocation for which an earlier process of
-// this node may have counted. Until then gateways do not count the node. See journal/token-revocation.md.
+// this node may have counted. Until then gateways do not count the node.
 func (n *controlNode) confirmTenants(ctx context.Context) {
 	// Before this time such a revocation may still be on its way to the other nodes.
 	surveyTime := time.Now().Add(admin.RevocationTimeout)

@@ -12,7 +12,7 @@ import (
 const DefaultCacheBytes = 1 << 30
 
 // bodyCache holds small bodies by tenant and storage id. It replaces the page cache, whose hits would show a tenant that
-// another uses the same bytes. See journal/page-cache.md.
+// another uses the same bytes.
 type bodyCache struct{ entries *chunkcache.Shared }
 
 // cacheKey names a body that is not cached if tenantID is 0.

@@ -1,5 +1,5 @@
 // Package affinity is a client's side of gateway affinity: a gateway names the part of the client's sorted endpoint
-// list that a tenant should prefer. No answer depends on it. See journal/gateway-affinity.md.
+// list that a tenant should prefer. No answer depends on it.
 package affinity
 
 import (

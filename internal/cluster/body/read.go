@@ -3,7 +3,7 @@ package body
 import "io"
 
 // ReadChunks fills destination from source like io.ReadFull, and stops at an error of visit. It passes each chunk to
-// visit while the chunk is in the CPU's cache: BLAKE3 takes twice as long from memory. See journal/large-values.md.
+// visit while the chunk is in the CPU's cache: BLAKE3 takes twice as long from memory.
 func ReadChunks(source io.Reader, destination []byte, visit func(chunk []byte, offset int) error) error {
 	for offset := 0; offset < len(destination); offset += ChunkSize {
 		chunk := destination[offset:min(offset+ChunkSize, len(destination))]

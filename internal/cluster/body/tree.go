@@ -40,7 +40,7 @@ func (h Hash) DeriveRangeKey(r Range) Hash {
 func countChunks(size int) int { return (size + ChunkSize - 1) / ChunkSize }
 
 // Tree is the concatenated BLAKE3 subtree hashes (chaining values) of a body's chunks. They merge to the body's hash,
-// so a tree needs no checksum and no trust in its source. A body of one chunk has none. See journal/streaming.md.
+// so a tree needs no checksum and no trust in its source. A body of one chunk has none.
 type Tree []byte
 
 // GetTreeSize returns the length of the Tree of a body of size bytes.

@@ -10,7 +10,7 @@ import (
 )
 
 // tenantTable holds encoded tenant records. It has no pointer per tenant, because tracing 40,000 decoded
-// records took most of each garbage collection, and so set the p99 of gets. See journal/get-latency.md.
+// records took most of each garbage collection, and so set the p99 of gets.
 type tenantTable struct {
 	text   strings.Builder // append-only, so substrings stay valid
 	byID   map[uint64]textSpan

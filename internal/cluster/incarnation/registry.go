@@ -1,7 +1,8 @@
 // Package incarnation keeps each identity to one live process.
 //
 // The root group orders the processes of a storage node or gateway. Control nodes must start without it, so they
-// order theirs by number, and tell each other the newest ones before any Raft message. See journal/incarnations.md.
+// order theirs by number, and tell each other the newest ones before any Raft message. So every leader that is elected
+// after a rejoin refuses the previous process.
 package incarnation
 
 import (

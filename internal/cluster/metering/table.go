@@ -1,4 +1,6 @@
-// Package metering counts each tenant's requests in a gateway, and reports them to the root group. See journal/metering.md.
+// Package metering counts each tenant's requests in a gateway, and reports them to the root group. A gateway repeats a
+// report until it is acknowledged, and the root group stores each gateway's last sequence number with the totals, so a
+// repeated report counts once.
 package metering
 
 import (

@@ -41,8 +41,6 @@ func (r *Router) WaitForTenants(ctx context.Context, current *clustermap.Map, ve
 //   - Earlier voters cover only versions up to the group's TenantVersion, which tenants must have reached.
 //   - Later voters exist only after a majority of these has left their Raft configuration, and so no longer counts.
 //   - If the majorities share only a node with two processes, the newer one has rejoined, so another of these voters knows it.
-//
-// See journal/token-revocation.md.
 func (r *Router) ConfirmTenants(ctx context.Context, tenants *clustermap.Tenants, apply func(*wire.WatchTenantsResponse) error) iter.Seq2[int, int] {
 	return func(yield func(confirmedCount, groupCount int) bool) {
 		current := r.Maps.Get()

@@ -11,7 +11,7 @@ import (
 )
 
 // A relay forwards the TCP stream of a gateway to a control node. TLS and the greetings remain end to end, so
-// neither end trusts the relay, or behaves differently. See journal/bugs/majority-reachable-but-unavailable.md.
+// neither end trusts the relay, or behaves differently.
 
 // relayKind replaces greetingKind in the first frame of a connection to a relay. The frame's call id is the node id of the
 // destination. After the relay's greeting, both ends abandon their TLS session. No method has this id.

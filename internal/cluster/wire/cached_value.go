@@ -3,7 +3,7 @@ package wire
 import "encoding/binary"
 
 const (
-	// MaxCachedValueSize is the size up to which an index leader caches values. See journal/small-value-copies.md.
+	// MaxCachedValueSize is the size up to which an index leader caches values.
 	MaxCachedValueSize = 8 << 10
 	// ValueIDSize is the size of a tenant id and a hash. A tenant thus never hits another's entry.
 	ValueIDSize = TenantIDSize + 32

@@ -8,7 +8,7 @@ import (
 )
 
 // A packed ListEntry starts with the length of a prefix that its key shares with the previous one, and hasExpiryFlag.
-// It omits that prefix and, without the flag, its expiry times. That halves a page. See journal/list-pages.md.
+// It omits that prefix and, without the flag, its expiry times. That halves a page.
 const (
 	packedHeaderSize = 2
 	hasExpiryFlag    = 1 << 15

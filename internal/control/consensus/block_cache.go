@@ -13,11 +13,9 @@ const (
 	// maxBudgetedReplicas is the number of replicas whose memtables do not reduce the block cache.
 	maxBudgetedReplicas = 32
 	// Filters and index blocks take about 1/64 of the tables. A lookup that misses them reads up to megabytes.
-	// See journal/large-index.md.
 	tableBytesPerCacheByte = 64
 	maxGrowthUnits         = 64
 	// With more table bytes than this for each byte of the cache, data blocks displace the last level's filters.
-	// See journal/index-format.md.
 	maxFilteredBytesPerCacheByte = 16
 	// maxOpenTables is enough for 2 TiB in the tables of snapshots.
 	maxOpenTables = 2 << 40 / snapshotTableBytes

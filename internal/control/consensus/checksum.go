@@ -12,7 +12,7 @@ import (
 
 // The applied position of a store is saved with a sum of the hashes of its checked records: the membership, and those
 // that the state machine loads into memory. One wrong record among them could harm every key, so a replica must not
-// lead with it until the next scrub. See journal/replica-integrity.md.
+// lead with it, and cannot wait for a scrub to find it. The sum is verified before the state machine loads them.
 
 // recordHashes has the hashes of some records, by key.
 type recordHashes map[string]uint64

@@ -24,7 +24,7 @@ const (
 //
 // Every frame has a sample, but a frame may have waited in a socket for any time. So a sample is accepted
 // only if its frame answers a recent probe: an additional Raft heartbeat whose context, which the
-// follower echoes, is the leader's monotonic time. See journal/clock-samples.md.
+// follower echoes, is the leader's monotonic time.
 type clockSamples struct {
 	startedAt time.Time
 	// probeBase is random, so that an answer to an earlier process matches no time of this one.

@@ -19,7 +19,7 @@ const (
 	// overlapped, get only a part of the throttle's share.
 	reducedShareDivisor = 4
 	// A flush is throttled for at most maxFlushThrottleTime, and for a part of the time since the previous one began.
-	// So it ends long before the next memtable is full. See journal/get-latency.md.
+	// So it ends long before the next memtable is full.
 	maxFlushThrottleTime = 3 * time.Second
 	flushIntervalDivisor = 4
 )

@@ -14,7 +14,6 @@ import (
 )
 
 // archiveFiles stores the segments of a replica's log archive. They are never synced, and a restart deletes them.
-// See journal/log-archive.md.
 type archiveFiles struct {
 	operations []func() // guarded by Host.mutex; the archive task runs them in order
 	storeBytes atomic.Int64

@@ -19,7 +19,7 @@ import (
 
 // Pebble takes any invalid record of a MANIFEST for a torn write: it ignores the rest of the file, and deletes the
 // tables that the rest names. A length file beside each MANIFEST therefore records how much of it was synced.
-// See journal/replica-integrity.md.
+// An invalid record within that length is damage, and the store must not open.
 const (
 	manifestPrefix  = "MANIFEST-"
 	lengthPrefix    = "LENGTH-"

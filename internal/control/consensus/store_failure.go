@@ -15,7 +15,6 @@ import (
 // manifestGuard is the file system and the logger of one store. Pebble retries a failed write of a table,
 // but treats one of its MANIFEST as fatal. The guard turns that into an error while a store is created,
 // into a wait for space once it is open, and otherwise into an exit without a panic.
-// See journal/full-control-disk.md.
 type manifestGuard struct {
 	vfs.FS
 	pebbleLogger

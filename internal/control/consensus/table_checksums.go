@@ -23,7 +23,7 @@ const (
 )
 
 // checksummedFS keeps a file of page checksums beside each table, and verifies every read against it. Pebble's
-// checksums are inside their blocks, so a block of an older table passes them. See journal/bugs/kb14-stale-table-blocks.md.
+// checksums are inside their blocks, so a block of an older table passes them.
 type checksummedFS struct {
 	vfs.FS
 	// checksumsByPath has no entry for a table without an intact checksum file, which is read unverified.

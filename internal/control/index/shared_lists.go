@@ -42,7 +42,8 @@ type sharedList struct {
 	expiresAt              time.Time
 }
 
-// sharedLists lets the members of a placement group share a replica's scan. See journal/shared-scans.md.
+// sharedLists lets the members of a placement group share a replica's scan. A scan is reused only if it covered the
+// same owned spans, and its fenced floor is at least the one that the member requires.
 type sharedLists struct {
 	runtime    consensus.Runtime
 	expiryTask consensus.Task

@@ -29,7 +29,7 @@ const (
 
 // keySample holds the first keys that a leader looks up in each maintenanceInterval. The leader forwards
 // them to its standby, the replica that would lead next. That replica reads them, and so keeps the hot
-// heads, blocks and pages in its caches. No answer depends on this. See journal/scale.md.
+// heads, blocks and pages in its caches. No answer depends on this.
 type keySample struct {
 	isFull atomic.Bool
 	mutex  sync.Mutex

@@ -128,7 +128,7 @@ func (t *transaction) countReport(index int, nodeID uint32, floor uint64) {
 }
 
 // selectNeededPreviousMembers keeps all until members in two domains hold every body, and then one for the third copy.
-// Keeping all until the third member is done could fill the disks that it needs. See journal/placement.md.
+// Keeping all until the third member is done could fill the disks that it needs.
 func (t *transaction) selectNeededPreviousMembers(index int) []uint32 {
 	// A member that is not up reports again when it returns, or is replaced.
 	if !t.IsDegraded(index) {

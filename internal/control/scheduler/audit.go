@@ -56,7 +56,7 @@ func (n *observedNode) getAuditPhase() float64 {
 }
 
 // scheduleAudits spreads the nodes' periodic reconciliations over the interval. A node audits all of its placement
-// groups together, so that they share connections, calls and read barriers. See journal/idle-cpu.md.
+// groups together, so that they share connections, calls and read barriers.
 func (s *Scheduler) scheduleAudits(elapsed time.Duration, now time.Time) {
 	interval, floor := getReconcileInterval(s.state.Map), s.state.Map.EpochFloor
 	start, end := s.auditCursor, s.auditCursor+min(float64(elapsed)/float64(interval), 1)

@@ -12,7 +12,7 @@ import (
 const maxMissingBytes = 64 << 20
 
 // shortfall is one member's report of the bodies of a placement group that it could not pull. They are missing
-// only if every node of the group that is up is known to lack them. See journal/missing-bodies.md.
+// only if every node of the group that is up is known to lack them.
 type shortfall struct {
 	// nodeIDs are the nodes that lack all of the bodies: the reporter, and then the sources that answered it.
 	nodeIDs []uint32

@@ -19,7 +19,7 @@ type RemovalCheck struct {
 
 // CheckRemoval requires, for each placement group of a node, that another member is up and has reported in this term
 // that it holds every body. It orders the passes that are needed for that, so the caller repeats it while groups
-// are pending. See journal/missing-bodies.md.
+// are pending.
 func (s *Scheduler) CheckRemoval(state *root.State, nodeID uint32, now time.Time) (check RemovalCheck) {
 	s.observeState(state, now)
 	mayHoldAnyGroup, mayHoldLostHeads := s.mayHaveUnassignedCopies(nodeID), s.lacksInventoryOfGeneration(nodeID)

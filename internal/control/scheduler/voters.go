@@ -150,7 +150,7 @@ func (s *Scheduler) needsNewCreation(group *wire.Group) bool {
 }
 
 // getVoterChangeLimit allows about one snapshot per control node. It leaves half of the index groups stable, which
-// confirm the tenant directory if the root group loses its quorum. See journal/token-revocation.md.
+// confirm the tenant directory if the root group loses its quorum.
 func getVoterChangeLimit(indexGroupCount, controlNodeCount int) int {
 	return max(minVoterChangeLimit, min(indexGroupCount/2, controlNodeCount))
 }

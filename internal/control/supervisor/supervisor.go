@@ -27,7 +27,6 @@ const (
 	minTransferDelay = 2 * time.Second
 	maxTransferDelay = 2 * time.Minute
 	// During the delay the leader warms the preferred node's caches, which takes longer for a large store.
-	// See journal/large-index.md.
 	warmedBytesPerSecond = 256 << 20
 	removalCheckInterval = 5 * time.Second
 )
@@ -143,7 +142,7 @@ func (s *Supervisor) freezeUnconfirmedGroups(current *clustermap.Map) {
 }
 
 // listPreferredLeaders returns the nodes that already wake and sync in every write round. As the followers that a
-// commit waits for, they cost less than the others. See journal/write-rounds.md.
+// commit waits for, they cost less than the others.
 func listPreferredLeaders(current *clustermap.Map) (nodeIDs []uint32) {
 	for _, group := range current.Groups {
 		nodeIDs = append(nodeIDs, group.PreferredLeader)

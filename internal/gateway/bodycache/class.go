@@ -18,7 +18,7 @@ type classCache interface {
 
 // A miss has a fixed cost besides its bytes, so a byte of a small body saves more than a byte of a large
 // one. Eviction by frequency alone ignores that: it lets one large body displace hundreds of small ones.
-// So each size class is guaranteed a share of the cache. See journal/body-cache.md.
+// So each size class is guaranteed a share of the cache.
 var sizeClasses = [...]struct {
 	maxSize int
 	percent uint64

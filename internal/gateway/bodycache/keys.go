@@ -12,7 +12,7 @@ const bytesPerKeySlot = 16 << 10
 
 // keyBodies remembers the large bodies of recently used keys, so that an overwritten body leaves the cache at
 // once. Its past hits would otherwise keep it there, in place of its successor. A slot is only a hint: a wrong
-// or lost one costs a fetch. See journal/body-cache.md.
+// or lost one costs a fetch.
 type keyBodies struct {
 	seed  maphash.Seed
 	mutex sync.Mutex

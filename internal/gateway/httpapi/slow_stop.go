@@ -14,7 +14,6 @@ const relistenDelay = 10 * time.Second
 
 // stopWithoutOutage shuts httpServer down. A stalled client can delay that by minutes, and no successor can start meanwhile. So
 // after delay, a server of startServer takes new connections until then, unless servingCtx ends.
-// See journal/bugs/stalled-download-blocks-gateway-restart.md.
 func stopWithoutOutage(servingCtx context.Context, httpServer *httpserver.Server, delay time.Duration, startServer func() (*httpserver.Server, error)) error {
 	ctx := context.WithoutCancel(servingCtx)
 	servingCtx, stopServing := context.WithCancel(servingCtx)

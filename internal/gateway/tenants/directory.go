@@ -36,7 +36,7 @@ var errUnconfirmed = apierror.Unavailablef("too few control nodes have answered 
 //
 // A gateway cannot distinguish a root group without a quorum from one that revokes tokens beyond a partition.
 // So a revocation is acknowledged only once a majority of every index group has it, and a majority of any
-// one group can confirm the copy in place of the root group. See journal/token-revocation.md.
+// one group can confirm the copy in place of the root group.
 type Directory struct {
 	router  *routing.Router
 	tenants *clustermap.Tenants

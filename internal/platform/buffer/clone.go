@@ -9,7 +9,6 @@ const clonePieceBytes = 256 << 10
 
 // Clone is bytes.Clone for data that may be large. One long copy cannot be preempted, and takes over 100 ms if
 // it faults pages in. A garbage collection would wait for it, and most other goroutines for the collection.
-// See journal/tenant-isolation.md.
 func Clone(data []byte) []byte {
 	if len(data) <= clonePieceBytes {
 		return bytes.Clone(data)

@@ -2,7 +2,7 @@
 //
 // The Go scheduler wakes a thread for almost every goroutine that becomes runnable, which costs more than a small
 // request. A Loop queues jobs instead, and adds a thread only for a backlog. Under load it polls its clients on a
-// tick, so that an arriving request wakes nobody. See journal/event-loop.md.
+// tick, so that an arriving request wakes nobody.
 package eventloop
 
 import (
@@ -22,7 +22,6 @@ const (
 	// Another runner starts if each would otherwise have more than this much work ahead.
 	maxRunnerBacklog = 250 * time.Microsecond
 	// Sharing memory with another runner costs a job about 2 µs, so short jobs get one only for a longer backlog.
-	// See journal/suspended-gets.md.
 	maxShortJobTime    = 6 * time.Microsecond
 	maxShortJobBacklog = time.Millisecond
 )

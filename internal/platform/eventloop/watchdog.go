@@ -9,7 +9,7 @@ import (
 const watchdogInterval = 50 * time.Millisecond
 
 // watchdog bounds the effect of jobs that block or run for long. Its timer is set only after a poll has found jobs,
-// so it does not wake an idle process. The loop's mutex guards it. See journal/bugs/pipelining-blocks-event-loop.md.
+// so it does not wake an idle process. The loop's mutex guards it.
 type watchdog struct {
 	timer  *time.Timer // nil for a stepped loop
 	isSet  bool

@@ -15,7 +15,7 @@ const (
 	PollInterval = 2 * Tick
 
 	// A write round sends its stores at a multiple of its interval, and its commits CommitInterval later.
-	// Puts whose receipts arrive after that follow every CommitInterval. See journal/write-rounds.md.
+	// Puts whose receipts arrive after that follow every CommitInterval.
 	writeInterval      = 24 * Tick
 	shortWriteInterval = 16 * Tick
 	// CommitInterval divides both, and is a multiple of PollInterval, so commits share the messages of lookups.
@@ -27,7 +27,7 @@ const (
 	minPacedRate = 3000
 	// Pacing ends only well below minPacedRate, so that a steady rate does not alternate.
 	maxUnpacedRate = 2000
-	// From this many requests per second, one Tick collects enough lookups. See journal/loop-turns.md.
+	// From this many requests per second, one Tick collects enough lookups.
 	minShortPollRate = 24_000
 	// From this many writes per second, rounds are short, because a larger round would delay gets.
 	minShortRoundRate = 12_000

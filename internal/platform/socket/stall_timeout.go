@@ -8,7 +8,7 @@ import (
 )
 
 // A sender cannot see a peer's reads while its window is closed, and Linux reopens that only once a large part of the
-// receive buffer is free. So a peer gets the time to read what it may have buffered. See journal/bugs/steady-download-reset.md.
+// receive buffer is free. So a peer gets the time to read what it may have buffered.
 const (
 	minReadBytesPerSecond = 2 << 10
 	maxStallExtension     = 10 * time.Minute

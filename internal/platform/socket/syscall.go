@@ -9,7 +9,7 @@ import (
 
 // callKernel does not tell the Go scheduler about a call, because the sockets never block and the
 // scheduler would wake its monitor thread after every idle period. data has at most pieceBytes, so the
-// garbage collector does not wait long. See journal/system-calls.md.
+// garbage collector does not wait long.
 //
 //nolint:gosec // The kernel takes the address of data.
 func callKernel(trap, descriptor uintptr, data []byte) (int, syscall.Errno) {

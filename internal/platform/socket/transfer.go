@@ -15,7 +15,7 @@ const (
 
 // stream makes the system calls of one goroutine at a time, and yields during long transfers. A goroutine that the
 // network wakes runs on the thread that polled, and the runtime starts no other poller for up to 10 ms unless
-// that goroutine yields. See journal/tenant-isolation.md.
+// that goroutine yields.
 type stream struct{ bytesSinceYield int }
 
 func (s *stream) recordTransfer(count int) {

@@ -1,5 +1,5 @@
 // Package tuning adapts the Go runtime to a long-running server. Its settings apply to the whole process,
-// so only the command calls it. See journal/runtime-tuning.md.
+// so only the command calls it.
 package tuning
 
 import (

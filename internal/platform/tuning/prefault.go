@@ -18,7 +18,7 @@ const (
 )
 
 // prefaulter keeps the huge pages resident that the heap will use next. In a virtual machine, the first touch of one
-// can take 5 ms, during which an event loop would serve no tenant. See journal/heap-prefaulting.md.
+// can take 5 ms, during which an event loop would serve no tenant.
 type prefaulter struct {
 	pageAddresses        []uintptr
 	usedCount, nextIndex int

@@ -13,7 +13,7 @@ import (
 const timeSlice = 300 * time.Microsecond
 
 // ShortenTimeSlice lets a thread of this process that wakes take a core sooner, and gives it no more CPU time.
-// Kernels before 6.12 ignore it. See journal/get-latency.md.
+// Kernels before 6.12 ignore it.
 func ShortenTimeSlice() {
 	attributes, err := unix.SchedGetAttr(0, 0)
 	if err != nil || attributes.Policy != unix.SCHED_NORMAL {

@@ -1,5 +1,5 @@
 // Package aio reads files that have O_DIRECT, and syncs files, from an event loop with Linux's asynchronous I/O. A blocking
-// call would cost three thread wakeups. Unlike io_uring, containers permit it. See journal/cold-reads.md.
+// call would cost three thread wakeups. Unlike io_uring, containers permit it.
 package aio
 
 import (

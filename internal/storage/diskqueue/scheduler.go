@@ -1,5 +1,5 @@
 // Package diskqueue orders the I/O of one disk. A disk serves what it has been given roughly in order, so a small
-// request is fast only if few bytes are ahead of it. See journal/disk-scheduler.md.
+// request is fast only if few bytes are ahead of it.
 package diskqueue
 
 import (

@@ -116,7 +116,7 @@ func (s *Store) readCopy(stored entry, purpose readPurpose, class diskqueue.Clas
 }
 
 // readFileExtent calls readExtent on the file that holds stored. A short read of class Bulk is urgent.
-// No read uses the page cache: tenants share a copy, so a hit would show another tenant's requests. See journal/page-cache.md.
+// No read uses the page cache: tenants share a copy, so a hit would show another tenant's requests.
 func (s *Store) readFileExtent(stored entry, start, end int64, purpose readPurpose, class diskqueue.Class) (extent, pooled []byte, err error) {
 	s.reads.startedCount.Add(1)
 	defer func() {

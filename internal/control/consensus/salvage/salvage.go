@@ -1,7 +1,7 @@
 // Package salvage rebuilds a group from the stores and logs of replicas that are all damaged.
 //
 // It advances one state along the log, and tracks which of its keys are unknown. A store supplies keys only at its
-// own applied index, so no value is ever older than that of the result. See journal/salvage.md.
+// own applied index, so no value is ever older than that of the result.
 package salvage
 
 import (

@@ -1,5 +1,5 @@
 // Package listcache keeps the list entries of recently listed spans of an index group, in key order, and updates them
-// with every write. A page is then a copy, and meets no tombstone or old version. See journal/list-pages.md.
+// with every write. A page is then a copy, and meets no tombstone or old version.
 package listcache
 
 import (

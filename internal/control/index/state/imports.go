@@ -11,7 +11,8 @@ import (
 const maxImportCount = 32
 
 // recordImport ends the deadlines from the group's earlier ownership of span. Its elapsed time may have stood still while
-// the result of another attempt expired in another group. See journal/bugs/returned-range-revives-deadline.md.
+// the result of another attempt expired in another group. So a write whose routes precede the import of its key is
+// refused.
 func (m *Machine) recordImport(span *wire.Span, routesEpoch uint64) {
 	if routesEpoch == 0 {
 		return // The span was released below feature level 2.

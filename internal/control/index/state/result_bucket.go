@@ -13,7 +13,7 @@ type identifiedResult struct {
 }
 
 // resultBucket is a hash table that only grows, and is freed as a whole. Nearly every search is for an
-// absent id, and reads only the slots, which are a seventh of a map's. See journal/small-puts.md.
+// absent id, and reads only the slots, which are a seventh of a map's.
 type resultBucket struct {
 	number uint64
 	// slots is probed linearly. A slot is 0, or an id's hash << 32 | 1 + the index of its result.

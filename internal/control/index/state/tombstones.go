@@ -8,7 +8,7 @@ import (
 )
 
 // tombstoneSet has the serial numbers of purged tenants as merged half-open intervals, so its size
-// follows the tenants between them, and not the number of purges. See journal/permanent-records.md.
+// follows the tenants between them, and not the number of purges.
 type tombstoneSet struct {
 	Boundaries []uint64 // strictly ascending: start, end, start, end, ...
 }

@@ -13,7 +13,7 @@ const maxReusedWriteBytes = 16 << 20
 
 // SortedWrites collects point writes and adds them to a batch in key order, in which an insertion into
 // the memtable finds most of its search path in the CPU cache. Writes of one key keep their order. No
-// range deletion may cover their keys, since it would not be ordered with them. See journal/index-cpu.md.
+// range deletion may cover their keys, since it would not be ordered with them.
 type SortedWrites struct {
 	data   []byte
 	writes []pointWrite
