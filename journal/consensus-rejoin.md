@@ -1,7 +1,8 @@
 # Rejoin with asynchronous writes and apply lag
 
 Raft loses committed entries if a voter forgets its log or its vote, and a node cannot tell that its disk is old. The term fence that prevents this
-(`internal/control/consensus/protocol/rejoin.go`) had been model-checked with synchronous writes and no apply lag. The real host has both.
+(`internal/control/consensus/protocol/rejoin.go`) had been model-checked (`experiments/rejoin-model`) with synchronous writes and no apply lag. The real host has both.
+The model [later got](clean-stop-tokens.md) asynchronous writes, partial rollbacks and second processes.
 
 ## What asynchrony required
 
@@ -55,7 +56,7 @@ each rule was removed in turn:
 
 For a while this table was wrong. Terms were later divided into blocks of 2^20, and the four schedules above silently stopped catching their rules; a mutation test found that.
 The wrong guess was that equal random terms in all candidates would keep them effective. But a fence had moved from the next term to the next block, where no election of a schedule arrived.
-The rules are not redundant: a group that stays in one block for half a million elections crosses its end one term at a time. Every schedule now also starts 1 and 2 terms before a block,
+The rules are not redundant: a group that stays in one block for half a million elections crosses its end one term at a time. Each schedule of a double vote now also starts 1 and 2 terms before a block,
 and `abandoned_fences` restarts its candidate until it is in its rival's block. Each of the four rules was removed again, and its schedule failed.
 
 The last rule matters because gateways confirm a leader by asking voters for their terms.

@@ -28,7 +28,7 @@ Q replaces P, and rejoins: a rejoin quorum R reports terms of at most T, and is 
 - P can still learn a later term from a candidate. So a replica confirms a term to gateways only while it knows that term's leader.
 - A third replica's rejoin may hold a report of P when it learns of Q. It discards that report, which could set its fence too low.
 
-This argument is not model-checked, and the simulation has one process per node. Probes and timeouts only choose which process survives.
+A [model](clean-stop-tokens.md#results) later found no violation with second processes. The simulation has one process per node. Probes and timeouts only choose which process survives.
 
 Storage nodes needed no new safety rule: receipts and `done` reports are bound to the registered incarnation, and a registration causes a fence.
 They only had to stop registering again.

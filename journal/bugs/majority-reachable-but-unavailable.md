@@ -33,8 +33,7 @@ So nothing on the disk can tell a stopped disk from an older copy, but the peers
 - A answers no poll until a holder has answered. Otherwise it can promise a fence to a peer and forget it in a rollback that leaves the tokens valid, and a directed schedule loses an entry.
 - A holder attests nothing after a change of voters in its log. This rule comes from reasoning, and no schedule removes it.
 
-It was not built in the product, so after a clean stop the wait is a choice and not a necessity. It would add a handshake and a stored record to every clean stop, and the model has neither asynchronous writes nor a rollback of only some files,
-nor two processes of one node. A mistake there loses writes, whereas this outage ends when D or E starts. It also helps only if the holders are the voters that still run.
+That model had one process per node. With two, [the tokens lose entries too](../clean-stop-tokens.md), so they were not built.
 After a clean restart on real processes, with 3 and with 5 voters, the status named exactly the stopped voters, and starting one of them ended the outage.
 
 ## One of 3 replicas differs, and the third is down or empty (KB33)
@@ -49,3 +48,8 @@ After a clean restart on real processes, with 3 and with 5 voters, the status na
   - A write's result also depends on the version counter, the stored results and the clock, any of which may be the wrong record, and its entry carries the leader's copy of the previous head.
   - A key with an expiry depends on the leader's clock, which continues from its stored state.
   - A list would need the same comparison for each page.
+- **Why no replica can be chosen:** Let stores X and Y differ in a record whose entries have been compacted. X intact and Y damaged looks the same as the reverse, so any rule that continues from one store is wrong in one of the two cases.
+  A checksum in each record would decide a changed record, but not a lost or an outdated one. Setting either store aside also needs the third voter for the rejoin.
+- **What could be safe, by reasoning:** Choose neither, as for gets. The leader would confirm the previous head with its peer before it proposes, both would apply the entry, and it would acknowledge only equal results.
+  That still serves no write if the wrong record is the version counter or the clock. And a write whose results differ has already committed: it ends with an unknown outcome, and its retry would read one replica's stored result.
+  So retries, sweeps and expiry would need the comparison too. That is a second write path for a state that needs damage and an outage at once, and ends when the third voter starts.

@@ -247,13 +247,14 @@ var progressSchedules = []rejoinSchedule{
 	}},
 }
 
-// termSelections prepare the terms of a schedule. Random terms hide a second vote in one term. And a fence is far
-// above the terms of earlier votes, unless elections have used up their block.
-var termSelections = []func(*schedule){
-	func(*schedule) {},
-	(*schedule).fixTerms,
-	func(s *schedule) { s.leadBeforeNextBlock(1) },
-	func(s *schedule) { s.leadBeforeNextBlock(2) },
+// listTermSelections returns the preparations of a schedule's terms. Random terms hide a second vote in one term.
+// And a fence is far above the terms of earlier votes, unless elections have used up their block.
+func listTermSelections(test rejoinSchedule) []func(*schedule) {
+	selections := []func(*schedule){func(*schedule) {}, (*schedule).fixTerms}
+	if slices.ContainsFunc(doubleVoteSchedules, func(other rejoinSchedule) bool { return other.name == test.name }) {
+		return append(selections, func(s *schedule) { s.leadBeforeNextBlock(1) }, func(s *schedule) { s.leadBeforeNextBlock(2) })
+	}
+	return selections
 }
 
 // leadBeforeNextBlock has node 2 lead in the term that precedes the next block by termCount.
@@ -278,7 +279,7 @@ func TestRejoinSchedules(t *testing.T) {
 			for _, lag := range []lagMode{lagNone, lagWrites, lagApply} {
 				t.Run(fmt.Sprintf("%s/split=%d/lag=%d", test.name, split, lag), func(t *testing.T) {
 					t.Parallel()
-					for _, selectTerms := range termSelections {
+					for _, selectTerms := range listTermSelections(test) {
 						s := newSchedule(t, test.voterCount, lag)
 						selectTerms(s)
 						test.run(s, s.copyDisk(3), split)
