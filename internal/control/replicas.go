@@ -14,7 +14,10 @@ import (
 	"github.com/corvane/certkv/internal/control/supervisor"
 )
 
-const mapReadTimeout = 2 * time.Second
+const (
+	mapReadTimeout      = 2 * time.Second
+	slowNodeProblemCode = "slow_voter"
+)
 
 // replicaSet connects a supervisor to the node's state machines, network and clock.
 type replicaSet struct {
@@ -39,6 +42,7 @@ func (s *replicaSet) run(ctx context.Context) {
 		current, replaced := s.node.Maps.Watch()
 		s.stats.Store(s.SuperviseGroups(ctx, current, time.Now()))
 		s.recordConflicts()
+		s.reportSlowness()
 		select {
 		case <-replaced:
 		case <-s.statusChanged:
@@ -46,6 +50,14 @@ func (s *replicaSet) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (s *replicaSet) reportSlowness() {
+	if cause := s.node.host.GetSlownessCause(); cause != "" {
+		s.node.Router.Problems.Report(slowNodeProblemCode, "it is slow, so it gives up leadership: "+cause)
+	} else {
+		s.node.Router.Problems.Clear(slowNodeProblemCode)
 	}
 }
 

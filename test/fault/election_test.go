@@ -6,7 +6,9 @@ import (
 	"maps"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -73,6 +75,47 @@ func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
 		resume()
 		s.waitForRecovery()
 	}, setRepairDelay(time.Hour))
+}
+
+// The log shows how long each handover took. TestSlowLeaderHandsOverUntilItHasRecovered in internal/control/consensus
+// bounds it in virtual time.
+func TestSlowLeaderHandsOver(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	for name, slowDown := range map[string]func(s *scenario, leader string) (undo func()){
+		"cpu": func(s *scenario, leader string) func() {
+			return s.ThrottleNode(leader, 110*time.Millisecond, 160*time.Millisecond)
+		},
+		"loss": func(s *scenario, leader string) func() {
+			s.DropPackets(leader, 10)
+			return s.HealNetwork
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.startLoad()
+				s.waitForStableTerms()
+				slow, start := s.FindBusiestGroup(admin.GroupIndex).Leader, time.Now()
+				undo := slowDown(s, slow)
+				s.WaitForStatus("the slow node is named and leads no group", func(status *admin.Status) error {
+					isLedBySlow := func(group admin.Group) bool { return group.Leader == "" || group.Leader == slow }
+					isNamed := func(problem string) bool {
+						return strings.Contains(problem, slow) && strings.Contains(problem, "it is slow")
+					}
+					if slices.ContainsFunc(status.Groups, isLedBySlow) || !slices.ContainsFunc(status.ListReportedProblems(), isNamed) {
+						return fmt.Errorf("groups=%+v problems=%q", status.Groups, status.ListReportedProblems())
+					}
+					return nil
+				})
+				t.Logf("the status showed the handover after %s", time.Since(start))
+				time.Sleep(2 * faultDuration) // Longer than a preferred leader waits for a transfer.
+				for _, group := range s.GetStatus().Groups {
+					require.NotEqual(t, slow, group.Leader, "group %d", group.ID)
+				}
+				undo()
+				s.waitForRecovery()
+			}, setRepairDelay(time.Hour))
+		})
+	}
 }
 
 // Closed-loop clients saturate the cores, and large values, lists and collection share the control nodes' connections and disks.

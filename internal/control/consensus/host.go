@@ -33,7 +33,7 @@ type Host struct {
 	formatVersion atomic.Int64               // of the directory's marker
 	running       atomic.Pointer[[]*Replica] // ordered by group; replaced under mutex
 
-	tickTask, logTask, checkpointTask Task
+	tickTask, logTask, checkpointTask, probeTask Task
 
 	closing  chan struct{}
 	failed   chan struct{}
@@ -51,6 +51,7 @@ type Host struct {
 	logSequence   uint64
 	isTruncating  bool
 	outbox        outbox
+	slowness      slownessState
 	dirtyReplicas []*Replica // replicas whose protocol state may have changed since mutex was locked
 	callbacks     []func()
 }
@@ -90,6 +91,7 @@ func openHost(options Options) (*Host, error) {
 	h.tickTask = options.Runtime.NewTask("tick", h.runTickTask)
 	h.logTask = options.Runtime.NewTask("log", h.runLogTask)
 	h.checkpointTask = options.Runtime.NewTask("checkpoint", h.runCheckpointTask)
+	h.probeTask, h.slowness.random = options.Runtime.NewTask("probe", h.runProbeTask), newRandom()
 	return h, nil
 }
 
@@ -163,6 +165,10 @@ func (h *Host) Deliver(fromNode uint32, frame []byte) error {
 	defer h.unlock()
 	for i := range envelopes {
 		e := &envelopes[i]
+		if e.Probe != nil {
+			h.receiveProbe(fromNode, *e.Probe)
+			continue
+		}
 		if h.clocks.consumeProbeAnswer(e, unixMillis, now) {
 			continue
 		}
@@ -181,6 +187,7 @@ func (h *Host) runTickTask() {
 	h.mutex.Lock()
 	defer h.unlock()
 	h.scheduleTick()
+	h.tickSlowness()
 	for _, r := range h.listRunning() {
 		r.tick()
 	}
@@ -250,6 +257,7 @@ func (h *Host) Close(ctx context.Context) error {
 	close(h.closing)
 	h.tickTask.Stop()
 	h.checkpointTask.Stop()
+	h.probeTask.Stop()
 	replicas := h.listRunning()
 	for _, r := range replicas {
 		r.stop()

@@ -23,8 +23,9 @@ const (
 // logBatch is the content of one sync.
 type logBatch struct {
 	frame          []byte
-	completions    []func() // run under Host.mutex once frame is durable
-	truncateBefore uint64   // a log file whose predecessors frame makes obsolete, or 0
+	queuedAt       time.Time // of the first record
+	completions    []func()  // run under Host.mutex once frame is durable
+	truncateBefore uint64    // a log file whose predecessors frame makes obsolete, or 0
 }
 
 // logWriter is the state of the host's group commit. Its lock precedes Host.mutex.
@@ -64,6 +65,7 @@ func (h *Host) openLog() error {
 // enqueueRecord adds record to the next sync. onDurable may be nil. The caller holds h.mutex.
 func (h *Host) enqueueRecord(record *logRecord, onDurable func()) {
 	if len(h.queued.frame) == 0 {
+		h.queued.queuedAt = h.options.Runtime.Now()
 		h.logTask.Schedule(0)
 	}
 	h.queued.frame = record.appendTo(h.queued.frame)
@@ -112,6 +114,8 @@ func (h *Host) writeBatch() (isRetry bool, err error) {
 	}
 	h.mutex.Lock()
 	h.logSequence = w.wal.LastSequence()
+	now := h.options.Runtime.Now()
+	h.slowness.RecordSync(now.Sub(w.writing.queuedAt), now)
 	if w.wal.FileCount() > maxLogFiles && !h.isTruncating {
 		h.isTruncating = true
 		h.checkpointTask.Schedule(0)

@@ -132,7 +132,7 @@ func (r *Replica) SetPreferredSuccessors(nodeIDs []uint32) {
 }
 
 // TransferLeadership starts a transfer to the voter on nodeID. Only the leader accepts it, and only
-// for a voter that is responsive, nearly up to date and not known to be damaged.
+// for a voter that is responsive, nearly up to date and not known to be damaged or slow.
 func (r *Replica) TransferLeadership(nodeID uint32) error {
 	defer r.host.unlock()
 	node := r.lock()

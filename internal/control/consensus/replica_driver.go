@@ -20,7 +20,7 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 	r := &Replica{
 		host: h, options: options, logger: h.options.Logger.With("group", options.GroupID),
 		scrub:   scrubState{dueTick: getFirstScrubTick(options.GroupID), digests: newDigestTable(options.ReplicaID)},
-		archive: archiveFiles{files: map[*protocol.Segment]segmentFile{}}, termRandom: *rand.New(newRandomSource()),
+		archive: archiveFiles{files: map[*protocol.Segment]segmentFile{}}, termRandom: *newRandom(),
 	}
 	r.status.Store(&Status{})
 	r.applyTask = h.options.Runtime.NewTask("apply", r.runApplyTask)
@@ -40,7 +40,7 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 	return r
 }
 
-func newRandomSource() rand.Source { return rand.NewPCG(drawRandomID(), drawRandomID()) }
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(drawRandomID(), drawRandomID())) }
 
 // startNode starts the protocol, and with it a rejoin. The caller holds Host.mutex.
 func (r *Replica) startNode(recovered protocol.Recovered) {
@@ -48,7 +48,7 @@ func (r *Replica) startNode(recovered protocol.Recovered) {
 		GroupID: r.GroupID(), ID: r.ID(), Peers: r.options.Peers, IsEager: r.options.IsEager,
 		PreferredSuccessors: r.preferredSuccessors,
 		RetainedLogBytes:    r.host.options.RetainedLogBytes, Logger: r.logger, Output: (*replicaOutput)(r),
-		Random: rand.New(newRandomSource()), TermRandom: &r.termRandom, UsesChecksums: r.host.hasFeatureLevel3,
+		Random: newRandom(), TermRandom: &r.termRandom, UsesChecksums: r.host.hasFeatureLevel3,
 	}, recovered)
 	if err != nil {
 		panic(err) // The library fails only on an invalid configuration, which is constant.

@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"runtime"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -28,11 +30,24 @@ type taskCanceler interface {
 	Cancel()
 }
 
+// coreTimer is an optional extension of Runtime.
+type coreTimer interface {
+	// ReadCoreTime returns the CPU time of the process, divided by the number of cores that it may use.
+	ReadCoreTime() time.Duration
+}
+
 // SystemRuntime runs each task on its own goroutine.
 type SystemRuntime struct{}
 
 // Now returns time.Now.
 func (SystemRuntime) Now() time.Time { return time.Now() }
+
+// ReadCoreTime implements coreTimer.
+func (SystemRuntime) ReadCoreTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
+}
 
 // NewTask starts the task's goroutine.
 func (SystemRuntime) NewTask(_ string, run func()) Task {

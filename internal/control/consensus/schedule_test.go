@@ -110,7 +110,7 @@ func (s *schedule) runTasks() {
 		hasRun = false
 		s.tasks = slices.DeleteFunc(s.tasks, func(task *manualTask) bool { return task.isStopped })
 		for _, task := range slices.Clone(s.tasks) {
-			isHeld := task.name == "tick" || task.name == s.heldTask[task.nodeID] || task.name == "apply" && s.lag == lagApply && !s.isLeader(task.nodeID)
+			isHeld := task.name == "tick" || task.name == "probe" || task.name == s.heldTask[task.nodeID] || task.name == "apply" && s.lag == lagApply && !s.isLeader(task.nodeID)
 			if task.isScheduled && !isHeld {
 				s.now = s.now.Add(10 * time.Millisecond) // Every pacing delay has elapsed.
 				task.isScheduled, hasRun = false, true

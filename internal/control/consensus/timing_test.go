@@ -193,6 +193,7 @@ func TestIsolatedLeaderFailsItsRequests(t *testing.T) {
 func TestEntryGoesAtOnceOnlyToAQuorum(t *testing.T) {
 	t.Parallel()
 	c, simulator := newSimulatedCluster(t, 5, nil)
+	simulator.TaskDelay = holdProbes
 	c.requireConvergence(testGroup, c.listRunning()...)
 	simulator.RunFor(time.Second)
 	frameCount, start := 0, simulator.Now()

@@ -15,7 +15,7 @@ import (
 // already ended, and replace its vfs.MemFS by a CrashClone.
 type Simulator struct {
 	// TaskDelay is added to each requested run of a task. The names are "tick", "log", "apply",
-	// "read", "hedge", "snapshot" and "checkpoint". A delay of "log" is a slow sync, and of "apply" is apply lag.
+	// "read", "hedge", "snapshot", "probe" and "checkpoint". A delay of "log" is a slow sync, and of "apply" is apply lag.
 	TaskDelay func(nodeID uint32, name string) time.Duration
 	// FrameDelays returns the delay of each copy of a frame that arrives: none for a lost frame.
 	FrameDelays func(from, to uint32) []time.Duration

@@ -43,6 +43,9 @@ type electionState struct {
 	applyStallTicks int
 	// stallIndex is the last index halfway through the timeout of a stalled write.
 	stallIndex uint64
+
+	slowNodeIDs          []uint32
+	nextSlowHandoverTick uint64
 }
 
 func (n *Node) recordLeaderContact(leader uint64) {
@@ -87,15 +90,18 @@ func (n *Node) getElectionTimeout() int {
 func (n *Node) listSuccessors(leader uint64) []uint64 {
 	voters := slices.DeleteFunc(n.membership.ListVoters(), func(id uint64) bool { return id == leader })
 	first := (n.getTerm() + uint64(n.config.GroupID)) % uint64(max(len(voters), 1))
-	var preferred, others []uint64
+	var preferred, others, slow []uint64
 	for _, id := range slices.Concat(voters[first:], voters[:first]) {
-		if slices.Contains(n.config.PreferredSuccessors, GetReplicaNodeID(id)) {
+		switch {
+		case n.isOnSlowNode(id):
+			slow = append(slow, id)
+		case slices.Contains(n.config.PreferredSuccessors, GetReplicaNodeID(id)):
 			preferred = append(preferred, id)
-		} else {
+		default:
 			others = append(others, id)
 		}
 	}
-	return append(preferred, others...)
+	return slices.Concat(preferred, others, slow)
 }
 
 func (n *Node) tickElection() {
@@ -122,6 +128,7 @@ func (n *Node) tickElection() {
 		if n.isStalled() && n.HandOverLeadership() {
 			n.config.Logger.Warn("handing over leadership because the disk has stalled")
 		}
+		n.handOverIfSlow()
 		return
 	}
 	n.raw.TickQuiesced() // It ages the vote lease without the library's timer.
@@ -189,6 +196,9 @@ func (n *Node) isUpToDate(peer PeerProgress) bool {
 func (n *Node) TransferLeadership(nodeID uint32) error {
 	if err := n.requireLeader(); err != nil || nodeID == GetReplicaNodeID(n.config.ID) {
 		return err
+	}
+	if n.isOnSlowNode(uint64(nodeID)) {
+		return fmt.Errorf("node_id=%d is slow, or was recently", nodeID)
 	}
 	if !n.transferToBest(func(peer PeerProgress) bool { return GetReplicaNodeID(peer.ReplicaID) == nodeID }) {
 		return fmt.Errorf("node_id=%d hosts no responsive, up-to-date voter of group %d", nodeID, n.config.GroupID)

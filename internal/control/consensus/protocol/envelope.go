@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -22,6 +23,7 @@ type Envelope struct {
 	ChunkReply   *ChunkReply
 	Conflict     *Conflict
 	Digest       *DigestReport
+	Probe        *Probe // between nodes: GroupID is 0, and From and To are node ids
 }
 
 // Poll asks a peer to raise its term durably to MinimumTerm and to send a Report.
@@ -68,6 +70,16 @@ type DigestReport struct {
 	UnconfirmedCopies []uint64
 }
 
+// Probe measures a round trip, and carries its sender's recent latencies, which are 0 if it has none.
+type Probe struct {
+	Sequence      uint64 // an answer repeats it
+	IsAnswer      bool
+	IsAvoided     bool          // the sender is slow, or was recently
+	ReceiverDelay time.Duration // of the sender's probes to the receiver
+	OtherDelay    time.Duration // of its probes to other nodes, or of its own timers
+	SyncLatency   time.Duration
+}
+
 const (
 	kindRaft = iota + 1
 	kindPoll
@@ -78,6 +90,7 @@ const (
 	kindChunkReply
 	kindConflict
 	kindDigest
+	kindProbe // from feature level 3 on
 )
 
 const (
@@ -132,6 +145,10 @@ func AppendEnvelope(frame []byte, e *Envelope) []byte {
 	case e.Digest != nil:
 		r := e.Digest
 		return AppendIDs(AppendUints(frame, kindDigest, r.Index, r.Hash, r.PrimaryHash, encodeBool(r.IsInconsistent), encodeBool(r.IsUnreadable)), r.UnconfirmedCopies)
+	case e.Probe != nil:
+		p := e.Probe
+		return AppendUints(frame, kindProbe, p.Sequence, encodeBool(p.IsAnswer), encodeBool(p.IsAvoided),
+			uint64(p.ReceiverDelay), uint64(p.OtherDelay), uint64(p.SyncLatency))
 	case e.Conflict != nil:
 		return AppendUints(frame, kindConflict, e.Conflict.Witness, e.Conflict.Leader, e.Conflict.Index)
 	default:
@@ -152,6 +169,9 @@ func (d *Decoder) readEnvelope() Envelope {
 		e.Confirmation = &Confirmation{d.ReadUint()}
 	case kindConflict:
 		e.Conflict = &Conflict{d.ReadUint(), d.ReadUint(), d.ReadUint()}
+	case kindProbe:
+		e.Probe = &Probe{d.ReadUint(), d.ReadUint() != 0, d.ReadUint() != 0,
+			time.Duration(d.ReadUint()), time.Duration(d.ReadUint()), time.Duration(d.ReadUint())}
 	case kindLost:
 		e.Lost = d.ReadIDs()
 	case kindChunk:

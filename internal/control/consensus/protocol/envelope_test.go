@@ -25,6 +25,7 @@ func makeEnvelopes() []Envelope {
 		{Lost: []uint64{1, 1 << 40}},
 		{Chunk: &Chunk{1, 2, 3, true, []byte("data")}},
 		{ChunkReply: &ChunkReply{1, 2, true}},
+		{Probe: &Probe{1, true, false, 2, 3, 4}},
 		{From: 1, To: 2, Raft: &pb.Message{
 			Type: pb.MsgApp.Enum(), Term: new(uint64(4)), LogTerm: new(uint64(3)), Index: new(uint64(9)), Commit: new(uint64(8)),
 			Entries: []*pb.Entry{{Term: new(uint64(4)), Index: new(uint64(10)), Data: []byte("a")}, {Type: pb.EntryConfChangeV2.Enum()}},
@@ -39,8 +40,8 @@ func TestFrameRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	clear(frame)
 	require.Equal(t, int64(-12), unixMillis)
-	require.Equal(t, expected[:6], actual[:6])
-	m := actual[6].Raft
+	require.Equal(t, expected[:7], actual[:7])
+	m := actual[7].Raft
 	require.Equal(t, []uint64{1, 2, 4, 3, 9, 8}, []uint64{m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit()})
 	require.Equal(t, []byte("a"), m.GetEntries()[0].GetData())
 	require.Equal(t, uint64(11), m.GetEntries()[1].GetIndex())
