@@ -129,6 +129,8 @@ type Group struct {
 	WritesPerSecond float64  `json:"writes_per_second"`
 	// IsRolledBack is set for an index group that has lost committed entries, and refuses requests.
 	IsRolledBack bool `json:"is_rolled_back,omitempty"`
+	// UnmigratedKeyCount estimates the keys that the group has yet to convert to the current format, after an upgrade.
+	UnmigratedKeyCount uint64 `json:"unmigrated_key_count,omitempty"`
 	// IsCreating is set for an index group that owns no keys, because not all of its voters have started it.
 	IsCreating bool `json:"is_creating,omitempty"`
 }

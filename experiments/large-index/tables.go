@@ -105,6 +105,9 @@ func (d *dataSet) fillStores(storePaths []string) {
 	database := must(pebble.Open(storePaths[0], makeOptions()))
 	d.existing = scanRecords(database, store.HeadPrefix)
 	check(database.Close())
+	for index, existing := range d.existing {
+		d.existing[index].value = new(store.HeadCodec).Decode(existing.key, existing.value)
+	}
 	if len(d.existing) == 0 || len(d.existing) > *keyCount {
 		panic(fmt.Sprintf("group %d has %d keys, expected 1 to %d", d.groupID, len(d.existing), *keyCount))
 	}
@@ -139,14 +142,15 @@ func (d *dataSet) writeHeads(partition int) {
 	for number := partition * *keyCount / partitionCount; number < (partition+1)**keyCount/partitionCount; number++ {
 		numbers = append(numbers, number)
 	}
+	var codec store.HeadCodec
 	d.writeTables(fmt.Sprint("heads", partition), numbers, func(number int) (key, value []byte) {
 		key = d.appendKey([]byte{store.HeadPrefix}, number)
 		if existing, isSameKey := d.findExisting(number); isSameKey {
-			return key, existing.value
+			return key, codec.Encode(key[1:], existing.value)
 		}
 		witnesses := d.clusterMap.FindPlacementGroup(d.hashes[number].GetDefaultStorageID()).Members[:body.Replication.DurableCount]
 		head := &wire.Head{Version: uint64(number + 1), Hash: d.hashes[number][:], Size: bodySize, ContentType: "application/json", ReceiptNodeIds: witnesses}
-		return key, must(head.MarshalVT())
+		return key, codec.Encode(key[1:], must(head.MarshalVT()))
 	})
 }
 

@@ -60,7 +60,7 @@ func (c *clientProcess) verifyCluster() error {
 			err = c.verifyPlacement(referenced)
 		}
 		if err == nil {
-			err = errors.Join(c.verifyIndexReplicas(referenced), c.verifyReplicaIntegrity())
+			err = errors.Join(c.verifyIndexReplicas(referenced), c.verifyReplicaIntegrity(), c.verifyMigration())
 		}
 		if err == nil || c.Now().After(deadline) {
 			return err

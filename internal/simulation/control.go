@@ -118,7 +118,8 @@ func (c *controlProcess) buildCoreConfig() control.CoreConfig {
 			FetchMap: func(_ context.Context, nodeID uint32) (*wire.WatchMapResponse, error) { return c.fetchMap(nodeID, 0) },
 		},
 		Index: index.Options{
-			Host: c.host, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: c.Runtime(c.node.machineID), Logger: c.logger, CoreCount: 1,
+			MigratedKeysPerSecond: migratedKeysPerSecond,
+			Host:                  c.host, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: c.Runtime(c.node.machineID), Logger: c.logger, CoreCount: 1,
 			CacheBytes: pickElement(c.world, []int64{1, 1, 256 << 10}), // The first caches no values.
 		},
 		ReadStoredHeads: c.readStoredHeads,

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
+	indexstore "github.com/corvane/certkv/internal/control/index/store"
 )
 
 // The kinds of index records, as in internal/control/index/store/README.md.
@@ -18,14 +19,14 @@ const (
 )
 
 // damageRecords replaces each record of one kind by the result of change, and deletes it for nil. Checksums stay valid.
-func (w *world) damageRecords(replica *consensus.Replica, prefix byte, change func(value []byte) []byte) (recordCount int) {
+func (w *world) damageRecords(replica *consensus.Replica, prefix byte, change func(key, value []byte) []byte) (recordCount int) {
 	nodeID, store := consensus.GetReplicaNodeID(replica.ID()), replica.RetainStore()
 	defer store.Release()
 	iterator, err := store.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
 	requireNoError(err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		recordCount++
-		if value := change(iterator.Value()); value != nil {
+		if value := change(iterator.Key()[1:], iterator.Value()); value != nil {
 			err = errors.Join(err, store.DB.Set(iterator.Key(), value, pebble.NoSync))
 		} else {
 			err = errors.Join(err, store.DB.Delete(iterator.Key(), pebble.NoSync))
@@ -45,7 +46,7 @@ func (w *world) removeReferences() {
 	}
 	w.faults.faultyDisks = append(w.faults.faultyDisks, n)
 	w.faults.groupsWithoutReferences = append(w.faults.groupsWithoutReferences, groupID)
-	w.damageRecords(n.process.control.host.Replica(groupID), referencePrefix, func([]byte) []byte { return nil })
+	w.damageRecords(n.process.control.host.Replica(groupID), referencePrefix, func(_, _ []byte) []byte { return nil })
 }
 
 // resolveDigestConflict applies the status's remedy if the replica without references differs from another and no majority
@@ -93,12 +94,12 @@ func (w *world) runWrongHeads() {
 }
 
 func (w *world) damageHeads(replica *consensus.Replica) (recordCount int) {
-	return w.damageRecords(replica, headPrefix, func(value []byte) []byte {
+	return w.damageRecords(replica, headPrefix, func(key, value []byte) []byte {
 		if w.drawChance(0.5) {
 			return nil
 		}
 		head := &wire.Head{}
-		requireNoError(head.UnmarshalVT(value))
+		requireNoError(head.UnmarshalVT(new(indexstore.HeadCodec).Decode(key, value)))
 		head.Version++
 		changed, err := head.MarshalVT()
 		requireNoError(err)

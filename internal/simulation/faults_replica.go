@@ -50,7 +50,8 @@ func (w *world) corruptManifest() {
 // the frames.
 func (w *world) corruptLogEntries() {
 	n, key := pickElement(w, w.listNodes(wire.Role_ROLE_CONTROL)), w.pickKey()
-	if n.process == nil || !w.permitsDiskFault(n.domain) {
+	// Entries below feature level 3 have no checksum, so I21 does not hold for them.
+	if n.process == nil || w.upgrade.startsAtLevel2 || !w.permitsDiskFault(n.domain) {
 		return
 	}
 	w.faults.faultyDisks = append(w.faults.faultyDisks, n)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control"
@@ -184,7 +183,7 @@ func serveRegister(server *process, caller *node, request *wire.RegisterRequest)
 	record := &wire.Node{
 		Id: caller.id, Name: caller.name, Role: caller.role, Domain: caller.domain,
 		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes,
-		MaxFeatureLevel: release.MaxFeatureLevel,
+		MaxFeatureLevel: server.getMaxFeatureLevel(caller),
 	}
 	check := &root.CheckHistory{NodeId: caller.id, NodeName: caller.name, Point: request.HistoryPoint, HasBodies: request.HasBodies}
 	if err := l.proposeCommands(l.PlanRegistration(check, record)...); err != nil {

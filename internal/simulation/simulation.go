@@ -84,6 +84,7 @@ type world struct {
 	faults  faultState
 	history history
 	oracle  oracle
+	upgrade upgradeState
 }
 
 // Run simulates one seed. It must run in a testing/synctest bubble, whose clock the gateways read. It replays exactly
@@ -120,6 +121,7 @@ func Run(options Options) (result Result) {
 }
 
 func (w *world) runPhases(options Options) {
+	w.scheduleUpgrade(options)
 	w.createCluster()
 	if !w.RunUntil(startTimeout, func() bool { return w.oracle.root.Map.EpochFloor > 0 && len(w.oracle.root.Progress) > 0 }) {
 		w.reportViolation(Convergence, "the cluster has no placement after %s", startTimeout)

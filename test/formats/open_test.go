@@ -34,6 +34,7 @@ func TestClusterOfEachFormatVersionOpensWhole(t *testing.T) {
 			if strings.HasPrefix(filepath.Base(path), "version-1") {
 				resumeCollection(t, c)
 			}
+			waitForMigration(t, c)
 			checkRootState(t, c)
 			for _, tenant := range c.Tenants {
 				checkTokens(t, c, tenant)
@@ -42,6 +43,7 @@ func TestClusterOfEachFormatVersionOpensWhole(t *testing.T) {
 			}
 			checkPurgedTenants(t, c)
 			stop()
+			checkHeadsAreCompact(t, c)
 			damaged, err := filepath.Glob(filepath.Join(c.directory, "*", "replicas", "damaged"))
 			require.NoError(t, err)
 			require.Empty(t, damaged, "a control node set its state aside")

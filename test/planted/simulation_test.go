@@ -32,6 +32,17 @@ var simulatedDefects = []struct {
 		substitution{"control/consensus/scrub.go", "digests.shouldReplaceStore(voters) &&", "false &&"},
 	},
 	{
+		"migration skips a key", "", simulation.Convergence,
+		substitution{"control/index/state/migration.go", "bytes.Clone(databaseKey[1:])", "append(bytes.Clone(databaseKey[1:]), 0)"},
+	},
+	{
+		"migration drops a reference", "", simulation.SafeDeletion,
+		substitution{
+			"control/index/state/migration.go", "		if len(head) > 0 {",
+			"m.updateSecondaryIndexes(key, store.ParseHeadSummary(head), store.HeadSummary{})\nif len(head) > 0 {",
+		},
+	},
+	{
 		"log entries have no checksum", "", simulation.Convergence,
 		substitution{"control/consensus/protocol/ready.go", "n.addOwnChecksums(ready.Entries)", ""},
 	},

@@ -61,6 +61,13 @@ func addSummary(table *Table, status *admin.Status) {
 	if status.Settings.IsCollectionPaused {
 		table.AddRow("collection", "paused")
 	}
+	var unmigratedKeyCount uint64
+	for _, group := range status.Groups {
+		unmigratedKeyCount += group.UnmigratedKeyCount
+	}
+	if unmigratedKeyCount > 0 {
+		table.AddRow("index migration", fmt.Sprintf("about %d keys to convert", unmigratedKeyCount))
+	}
 	addField("traffic", admin.FieldTraffic, fmt.Sprintf("%s reads/s%s, %s writes/s%s, %s errors/s",
 		formatRate(traffic.ReadsPerSecond), formatP99(traffic.ReadP99Seconds),
 		formatRate(traffic.WritesPerSecond), formatP99(traffic.WriteP99Seconds), formatRate(traffic.ErrorsPerSecond)))

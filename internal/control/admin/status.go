@@ -176,7 +176,7 @@ func (c *call) describeGroups(groupIDs []uint32, allStats []*wire.GetGroupStatsR
 		group := c.describeGroup(groupIDs[index], stats.Voters)
 		group.Leader = current.Nodes[c.router.GetLeader(group.ID).NodeID].GetName()
 		group.KeyCount, group.ValueBytes, group.ReadsPerSecond, group.WritesPerSecond = stats.KeyCount, stats.ValueBytes, stats.ReadsPerSecond, stats.WritesPerSecond
-		group.IsRolledBack = stats.IsRolledBack
+		group.IsRolledBack, group.UnmigratedKeyCount = stats.IsRolledBack, stats.UnmigratedKeyCount
 		groups[group.ID] = group
 	}
 	return slices.SortedFunc(maps.Values(groups), func(a, b api.Group) int { return cmp.Compare(a.ID, b.ID) })

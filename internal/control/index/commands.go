@@ -46,7 +46,8 @@ func (s *Service) GetGroupStats(request *wire.GetGroupStatsRequest, reply func(*
 	}
 	total := g.machine.Tenants.GetTotalUsage()
 	response := &wire.GetGroupStatsResponse{KeyCount: total.KeyCount, ValueBytes: total.ValueBytes, Voters: status.Membership.ListVoters()}
-	response.IsSuspended = g.machine.GetSummary().Ownership.Recovery.GetIsSuspended()
+	summary := g.machine.GetSummary()
+	response.IsSuspended, response.UnmigratedKeyCount = summary.Ownership.Recovery.GetIsSuspended(), g.migrator.estimateRemainingKeys(&summary)
 	response.ReadsPerSecond, response.WritesPerSecond = g.load.getRates()
 	response.Clock = g.reportClocks()
 	g.detectRollback(func(isRolledBack bool, err error) {

@@ -35,6 +35,7 @@ type group struct {
 	replica    replica
 	committer  *committer
 	maintainer *maintainer
+	migrator   *migrator
 	clock      *groupClock
 	load       loadSampler
 	sample     keySample
@@ -44,13 +45,14 @@ type group struct {
 func newGroup(service *Service, id uint32) *group {
 	g := &group{id: id, service: service, machine: state.NewMachine(service.options.CacheBytes, service.metrics.applyReads)}
 	g.ledger, g.clock = witness.NewLedger(), newGroupClock(g)
-	g.committer, g.maintainer = newCommitter(g), newMaintainer(g)
+	g.committer, g.maintainer, g.migrator = newCommitter(g), newMaintainer(g), newMigrator(g)
 	return g
 }
 
 func (g *group) stop() {
 	g.committer.stop()
 	g.maintainer.task.Stop()
+	g.migrator.task.Stop()
 }
 
 // checkLeadership returns the replica's status, and an error unless it is a serving leader.

@@ -240,7 +240,11 @@ func dumpRecords(t require.TestingT, database *consensus.Store, prefixes ...byte
 func checkDerivedState(t require.TestingT, replica *testReplica) {
 	expected, total, current := map[string]string{}, state.Usage{}, replica.machine.GetSummary()
 	for databaseKey, encoded := range dumpRecords(t, replica.store, store.HeadPrefix) {
-		key, head := []byte(databaseKey[1:]), decodeHead(t, []byte(encoded))
+		key := []byte(databaseKey[1:])
+		head := decodeHead(t, new(store.HeadCodec).Decode(key, []byte(encoded)))
+		if isCompact := store.IsCompactHead([]byte(encoded)); current.Ownership.Migration == nil {
+			require.Equal(t, current.HasFeatureLevel(release.FeatureLevel3), isCompact, "key %q", key)
+		}
 		require.True(t, current.Owns(key) || !state.IsSettled(current.Ownership.Move) && keyspan.Contains(current.Ownership.Move.Span, key))
 		expected[string(store.AppendReferenceKey(nil, head.GetBodyRef().StorageID, key))] = string(binary.BigEndian.AppendUint32(nil, head.Size))
 		if head.ExpiresAtMs != 0 {

@@ -60,6 +60,8 @@ type Options struct {
 	CacheBytes int64
 	// CoreCount sizes the worker pools. The default is GOMAXPROCS.
 	CoreCount int
+	// MigratedKeysPerSecond limits each group's migration. The default is 10,000.
+	MigratedKeysPerSecond int
 }
 
 // Service serves the index groups of one control node.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -37,6 +38,8 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 		err = m.applySweep(entry)
 	case entry.MoveStep != nil:
 		result, err = m.applyMoveStep(entry)
+	case entry.MigrationStep != nil:
+		err = m.applyMigrationStep(entry.MigrationStep)
 	case entry.IsSuspension:
 		err = m.applySuspension()
 	case entry.Repair != nil:
@@ -110,13 +113,13 @@ func (m *Machine) readHead(key []byte) ([]byte, error) {
 	}
 	m.applyReads.Inc()
 	m.keyBuffer = store.AppendHeadKey(m.keyBuffer[:0], key)
-	head, closer, err := m.next.store.DB.Get(m.keyBuffer)
+	record, closer, err := m.next.store.DB.Get(m.keyBuffer)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return m.pendingBytes.Clone(head), closer.Close()
+	return m.pendingBytes.Clone(m.codec.Decode(key, record)), closer.Close()
 }
 
 // replaceHead is the only function that changes a head. An empty head deletes the key. key and head
@@ -129,10 +132,13 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 	m.getModifiedIndex(key).Store(m.next.AppliedIndex)
 	m.pendingHeads[unsafe.String(&key[0], len(key))] = head //nolint:gosec // Log entries are immutable.
 	m.keyBuffer = store.AppendHeadKey(m.keyBuffer[:0], key)
-	if next.Exists() {
-		m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer, head)
-	} else {
+	switch {
+	case !next.Exists():
 		m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
+	case m.next.HasFeatureLevel(release.FeatureLevel3):
+		m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer, m.codec.Encode(key, head))
+	default:
+		m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer, head)
 	}
 	m.updateSecondaryIndexes(key, previous, next)
 	m.recordUsageChange(key, previous, next)

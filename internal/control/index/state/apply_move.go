@@ -220,7 +220,7 @@ func (m *Machine) saveOwnership(spans keyspan.Set, move *wire.MoveProgress) erro
 	// The copy keeps the state from retaining a whole log entry.
 	m.next.Ownership = (&wire.Ownership{
 		FormatVersion: FormatVersion, Spans: spans, Move: move, Recovery: m.next.Ownership.Recovery, FeatureLevel: m.next.Ownership.FeatureLevel,
-		Imports: m.next.Ownership.Imports, RoutesEpochFloor: m.next.Ownership.RoutesEpochFloor,
+		Imports: m.next.Ownership.Imports, RoutesEpochFloor: m.next.Ownership.RoutesEpochFloor, Migration: m.next.Ownership.Migration,
 	}).CloneVT()
 	discardNextSpan(m.next.Ownership)
 	encoded, err := m.next.Ownership.MarshalVT()

@@ -80,7 +80,8 @@ func (e *exporter) scanSection(section store.Bounds, maxKeyCount, maxBytes int, 
 	e.chunk.NextCursor = cursor
 }
 
-func (e *exporter) addHead(key, head []byte) {
+func (e *exporter) addHead(key, record []byte) {
+	head := e.snapshot.codec.Decode(key[1:], record)
 	e.chunk.Keys, e.chunk.Heads = append(e.chunk.Keys, e.copies.Clone(key[1:])), append(e.chunk.Heads, e.copies.Clone(head))
 }
 

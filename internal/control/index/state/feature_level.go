@@ -1,5 +1,7 @@
 package state
 
+import "github.com/corvane/certkv/internal/cluster/release"
+
 // HasFeatureLevel reports whether entries are applied with the behavior of level.
 func (s *Summary) HasFeatureLevel(level uint32) bool { return s.Ownership.FeatureLevel >= level }
 
@@ -9,6 +11,9 @@ func (m *Machine) raiseFeatureLevel(level uint32) error {
 		return nil
 	}
 	m.next.Ownership = m.next.Ownership.CloneVT()
+	if level >= release.FeatureLevel3 && !m.next.HasFeatureLevel(release.FeatureLevel3) {
+		m.startMigration()
+	}
 	m.next.Ownership.FeatureLevel = level
 	return m.saveOwnership(m.next.Ownership.Spans, m.next.Ownership.Move)
 }

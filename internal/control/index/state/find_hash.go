@@ -43,7 +43,7 @@ func (s *Snapshot) FindLiveHead(request *wire.ListKeysRequest, clock clocks.Read
 	})
 	for _, key := range candidates {
 		bounds := store.GetHeadBounds(&wire.Span{Start: key, End: append(bytes.Clone(key), 0)})
-		err = cmp.Or(err, s.scan(bounds, func(_, head []byte) bool {
+		err = cmp.Or(err, s.scanHeads(bounds, func(_, head []byte) bool {
 			summary := store.ParseHeadSummary(head)
 			switch {
 			case !bytes.Equal(summary.Hash, request.Hash): // A damaged store may have a stale reference.

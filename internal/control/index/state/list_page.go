@@ -143,7 +143,7 @@ func (s *Snapshot) scanGap(p *ListPage, entries []byte) (scannedEnd, _ []byte, _
 	var headErr error
 	hasStopped, sliceEnd := false, p.scanCount+maxSliceScanCount
 	heads := store.Bounds{Lower: store.AppendHeadKey(nil, p.Response.NextStart), Upper: store.AppendHeadKey(nil, scannedEnd)}
-	err := s.scan(heads, func(databaseKey, head []byte) bool {
+	err := s.scanHeads(heads, func(databaseKey, head []byte) bool {
 		if p.scanCount == sliceEnd {
 			scannedEnd = bytes.Clone(databaseKey[1:])
 			return false

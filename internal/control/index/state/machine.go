@@ -94,6 +94,7 @@ type Machine struct {
 	pendingHeads    map[string][]byte  // the uncommitted heads; empty for a deleted key
 	maxPendingCount int                // the largest size that pendingHeads has had
 	pendingBytes    store.Arena
+	codec           store.HeadCodec
 	results         *resultTable
 	keyBuffer       []byte
 	valueBuffer     []byte

@@ -21,6 +21,7 @@ const (
 
 // recordAudit adds the hashes of the secondary records that the heads need, and subtracts those of the stored ones.
 type recordAudit struct {
+	codec   store.HeadCodec
 	encoder store.SecondaryEncoder
 	sums    []uint64 // by the hash of the record's key
 	// missingHeadCount is the tenant table's count of heads, minus those seen.
@@ -49,7 +50,7 @@ func (a *recordAudit) AddRecord(key, value []byte) (isDerived bool) {
 	switch {
 	case key[0] == store.HeadPrefix:
 		a.missingHeadCount--
-		for secondaryKey, secondaryValue := range a.encoder.ListRecords(key[1:], store.ParseHeadSummary(value)) {
+		for secondaryKey, secondaryValue := range a.encoder.ListRecords(key[1:], a.codec.Summarize(key[1:], value)) {
 			a.addToSum(secondaryKey, secondaryValue, 1)
 		}
 	case slices.Contains(store.SecondaryPrefixes, key[0]):
@@ -71,7 +72,7 @@ func (m *Machine) RebuildDerived(batch *pebble.Batch, index uint64) error {
 	err := m.scanPrefixes(append([]byte{store.HeadPrefix}, store.SecondaryPrefixes...), func(key, value []byte) error {
 		if !audit.AddRecord(key, value) {
 			tenantID := store.GetTenantID(key[1:])
-			usages[tenantID] = usages[tenantID].add(GetHeadUsage(store.ParseHeadSummary(value)))
+			usages[tenantID] = usages[tenantID].add(GetHeadUsage(audit.codec.Summarize(key[1:], value)))
 		}
 		return nil
 	})
@@ -108,8 +109,8 @@ func (m *Machine) correctSecondaryRecords(audit *recordAudit) error {
 		_ = batch.Delete(key, nil)
 		return commitIfLarger(rebuildBatchBytes)
 	})
-	addErr := m.scanPrefixes([]byte{store.HeadPrefix}, func(headKey, head []byte) error {
-		for key, value := range audit.encoder.ListRecords(headKey[1:], store.ParseHeadSummary(head)) {
+	addErr := m.scanPrefixes([]byte{store.HeadPrefix}, func(headKey, record []byte) error {
+		for key, value := range audit.encoder.ListRecords(headKey[1:], audit.codec.Summarize(headKey[1:], record)) {
 			if audit.isSuspect(key) {
 				_ = batch.Delete(key, nil) // A later SingleDelete cancels only one Set.
 				_ = batch.Set(key, value, nil)

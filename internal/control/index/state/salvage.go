@@ -76,6 +76,10 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 	if err != nil {
 		return fmt.Errorf("decode index entry %d: %w", logged.Index, err)
 	}
+	if entry.MigrationStep != nil {
+		entry.MigrationStep.Keys = slices.DeleteFunc(entry.MigrationStep.Keys, s.isHeadUnknown) // A write would make them known.
+		logged.Data = EncodeEntry(entry.IndexEntry)
+	}
 	keys := slices.Concat(entry.SweepKeys, entry.MoveStep.GetChunk().GetKeys())
 	for index := range entry.commands {
 		keys = append(keys, entry.commands[index].GetFirstKey()) // It is nil in a damaged command.
@@ -100,11 +104,32 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 	for _, key := range slices.DeleteFunc(keys, func(key []byte) bool { return key == nil }) {
 		s.invalidateHead(key)
 	}
-	mayCancelMove := IsServingExports(s.next.Ownership.Move)
-	if entry.MoveStep != nil || len(entry.InitialSpans) > 0 || entry.Repair != nil || entry.IsSuspension || mayCancelMove {
+	mayCancelMove, raisesLevel := IsServingExports(s.next.Ownership.Move), !s.next.HasFeatureLevel(entry.FeatureLevel)
+	if entry.MoveStep != nil || len(entry.InitialSpans) > 0 || entry.Repair != nil || entry.IsSuspension || mayCancelMove || raisesLevel {
 		s.unknown.AddKey([]byte{store.OwnershipPrefix})
 	}
+	if entry.MigrationStep != nil {
+		return s.replayMigrationStep(batch, entry.MigrationStep, commitBatch)
+	}
 	return nil
+}
+
+func (s *Salvager) isHeadUnknown(key []byte) bool {
+	return s.unknown.Contains(store.AppendHeadKey(nil, key))
+}
+
+// replayMigrationStep needs no counters, so it keeps the known records equal to those of the stores at later log indexes.
+// Without the ownership it assumes that the step took effect, since a leader proposes none during a move.
+func (s *Salvager) replayMigrationStep(batch *pebble.Batch, step *wire.MigrationStep, commitBatch func() error) (err error) {
+	if s.batch = batch; s.unknown.Contains([]byte{store.OwnershipPrefix}) {
+		err = s.rewriteHeads(step.Keys)
+	} else {
+		err = s.applyMigrationStep(step)
+	}
+	if err != nil {
+		return err
+	}
+	return s.Commit(commitBatch)
 }
 
 // InvalidateDerived stands for a rebuild entry, whose result depends on every head.
@@ -140,7 +165,7 @@ func (s *Salvager) invalidateJournal() {
 // have changed such a head since Restore, or it would be known.
 func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (hasAll bool) {
 	for position, key := range keys {
-		if key == nil || !s.unknown.Contains(store.AppendHeadKey(nil, key)) {
+		if key == nil || !s.isHeadUnknown(key) {
 			continue
 		}
 		if summary, isUpdated := s.updatedSummaries[string(key)]; isUpdated {
@@ -166,7 +191,7 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 	if s.unknown.Contains([]byte{store.OwnershipPrefix}) {
 		// Without a move number, this claim yields to that of any group to which a span has moved since. The phase
 		// tells the route repair that a copy which another group has only imported may be outdated.
-		s.batch, s.next.Ownership = batch, &wire.Ownership{FeatureLevel: s.next.Ownership.FeatureLevel}
+		s.batch, s.next.Ownership = batch, &wire.Ownership{FeatureLevel: s.next.Ownership.FeatureLevel, Migration: s.next.Ownership.Migration}
 		if err := s.saveOwnership(s.RoutedSpans, &wire.MoveProgress{Phase: PhaseCanceled}); err != nil {
 			return nil, err
 		}

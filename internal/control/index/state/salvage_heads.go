@@ -30,7 +30,7 @@ func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
 			describeBoundary(span.Start[1:], "the first"), describeBoundary(span.End[1:], "the last")))
 	}
 	unreported := maps.Clone(s.unreplayedKeys)
-	maps.DeleteFunc(unreported, func(key string, _ bool) bool { return !s.unknown.Contains(store.AppendHeadKey(nil, []byte(key))) })
+	maps.DeleteFunc(unreported, func(key string, _ bool) bool { return !s.isHeadUnknown([]byte(key)) })
 	if len(unreported) > 0 {
 		losses = append(losses, fmt.Sprintf("no replica holds the outcome of the last writes to %d keys", len(unreported)))
 	}
@@ -72,7 +72,7 @@ func (s *Salvager) reportHeadlessReferences(reportKey func(key, hash []byte)) er
 
 // resolveOlderHeads keeps or removes each stored head that is unknown, and counts those that no known entry replaces.
 func (s *Salvager) resolveOlderHeads(reportKey func(key, hash []byte), keepKey func(key []byte)) (olderCount int, err error) {
-	err = s.scanPrefixes([]byte{store.HeadPrefix}, func(headKey, head []byte) error {
+	err = s.scanPrefixes([]byte{store.HeadPrefix}, func(headKey, record []byte) error {
 		if !s.unknown.Contains(headKey) {
 			return nil
 		}
@@ -82,7 +82,7 @@ func (s *Salvager) resolveOlderHeads(reportKey func(key, hash []byte), keepKey f
 				return nil
 			}
 		}
-		reportKey(headKey[1:], store.ParseHeadSummary(head).Hash)
+		reportKey(headKey[1:], s.codec.Summarize(headKey[1:], record).Hash)
 		return s.next.store.DB.Delete(headKey, pebble.NoSync)
 	})
 	return olderCount, err

@@ -34,7 +34,7 @@ func (s *Salvager) CollectRecordKey(databaseKey []byte) {
 
 // collectKey omits the keys that have since moved to another group, or were purged.
 func (s *Salvager) collectKey(key []byte) {
-	if len(key) < wire.TenantIDSize || !s.unknown.Contains(store.AppendHeadKey(nil, key)) || s.Tenants.IsDeleted(store.GetTenantID(key)) {
+	if len(key) < wire.TenantIDSize || !s.isHeadUnknown(key) || s.Tenants.IsDeleted(store.GetTenantID(key)) {
 		return
 	}
 	ownedSpans := keyspan.Set(s.next.Ownership.Spans)

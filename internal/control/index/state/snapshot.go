@@ -18,6 +18,7 @@ type Snapshot struct {
 	Summary
 	Iterator *pebble.Iterator
 	Work     pace.Work
+	codec    store.HeadCodec
 }
 
 // checkReadable requires one of the machine's mutexes.
@@ -86,6 +87,13 @@ func (s *Snapshot) scan(keys store.Bounds, visit func(key, value []byte) bool) e
 	return store.ScanBounds(s.Iterator, keys, visit)
 }
 
+// scanHeads is scan for the bounds of heads. It visits each head, whatever the format of its record.
+func (s *Snapshot) scanHeads(keys store.Bounds, visit func(databaseKey, head []byte) bool) error {
+	return s.scan(keys, func(databaseKey, record []byte) bool {
+		return visit(databaseKey, s.codec.Decode(databaseKey[1:], record))
+	})
+}
+
 // ReadHeads sets heads[index] to the stored head of keys[index] for each of indexes, which it reorders.
 func (s *Snapshot) readHeads(keys, heads [][]byte, indexes []int) error {
 	slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
@@ -96,11 +104,11 @@ func (s *Snapshot) readHeads(keys, heads [][]byte, indexes []int) error {
 		heads[index], databaseKey = nil, store.AppendHeadKey(databaseKey[:0], keys[index])
 		// The default comparer's prefix is the whole key.
 		if s.Iterator.SeekPrefixGE(databaseKey) {
-			head, err := s.Iterator.ValueAndErr()
+			record, err := s.Iterator.ValueAndErr()
 			if err != nil {
 				return err
 			}
-			heads[index] = copies.Clone(head)
+			heads[index] = copies.Clone(s.codec.Decode(keys[index], record))
 		} else if err := s.Iterator.Error(); err != nil {
 			return err
 		}

@@ -137,7 +137,7 @@ func (m *Machine) getOwnedUsage(read *Snapshot, tenantID uint64, canScan bool) (
 }
 
 func (s *Snapshot) scanUsage(span *wire.Span) (total Usage, err error) {
-	err = s.scan(store.GetHeadBounds(span), func(_, head []byte) bool {
+	err = s.scanHeads(store.GetHeadBounds(span), func(_, head []byte) bool {
 		total = total.add(GetHeadUsage(store.ParseHeadSummary(head)))
 		s.Work.CountStep()
 		return true

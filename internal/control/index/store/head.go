@@ -11,9 +11,9 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// A stored head is an encoded wire.Head, so that a lookup returns it as it is. Its fields have a fixed
-// order that starts with those of its summary: version, expires_at_ms, elapsed_expiry_ms, earliest_expiry_ms,
-// outage_count, attribute_bytes, hash and size.
+// A head is an encoded wire.Head, so that a lookup returns it as it is cached. HeadCodec converts it for the database.
+// Its fields have a fixed order that starts with those of its summary: version, expires_at_ms, elapsed_expiry_ms,
+// earliest_expiry_ms, outage_count, attribute_bytes, hash and size.
 const (
 	versionTag        = 1 << 3
 	hashTag           = 2<<3 | 2
@@ -101,12 +101,14 @@ func appendVarintField(destination []byte, tag byte, value uint64) []byte {
 
 // AppendHead completes content, a result of AppendHeadContent.
 func AppendHead(destination []byte, version uint64, end Expiry, content []byte) []byte {
-	destination = binary.AppendUvarint(append(destination, versionTag), version)
+	return append(appendExpiry(binary.AppendUvarint(append(destination, versionTag), version), end), content...)
+}
+
+func appendExpiry(destination []byte, end Expiry) []byte {
 	destination = appendVarintField(destination, expiresAtTag, uint64(end.ExpiresAtMs))
 	destination = appendVarintField(destination, elapsedExpiryTag, uint64(end.ElapsedExpiryMs))
 	destination = appendVarintField(destination, earliestExpiryTag, uint64(end.EarliestExpiryMs))
-	destination = appendVarintField(destination, outageCountTag, end.OutageCount)
-	return append(destination, content...)
+	return appendVarintField(destination, outageCountTag, end.OutageCount)
 }
 
 // AppendHeadContent appends the fields of a head that an expiry update keeps.

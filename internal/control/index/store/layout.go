@@ -13,7 +13,7 @@ import (
 const (
 	OwnershipPrefix byte = iota + 1 // wire.Ownership
 	JournalPrefix                   // log index: counters and changed tenant rows
-	HeadPrefix                      // index key: encoded wire.Head
+	HeadPrefix                      // index key: a record of HeadCodec
 	ReferencePrefix                 // storage id, index key: body size
 	ExpiryPrefix                    // expires_at_ms, index key: nothing
 	ResultPrefix                    // result bucket, log index: packed results
