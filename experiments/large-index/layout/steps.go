@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/platform/pace"
+)
+
+const readerCount = 8
+
+// writeTable writes the records of generation 0 with the ranks from start to end, as a table of the last level.
+func writeTable(fs vfs.FS, path string, encode recordFormat, isByHash bool, start, end uint64) (byteCount uint64) {
+	options := makeOptions()
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(must(fs.Create(path, vfs.WriteCategoryUnspecified))),
+		options.MakeWriterOptions(6, options.FormatMajorVersion.MaxTableFormat()))
+	var key, value []byte
+	for rank := start; rank < end; rank++ {
+		index := rank
+		if isByHash {
+			index = rank * rankInverse % *keyCount
+		}
+		key, value = encode(key[:0], value[:0], index, 0)
+		checkError(writer.Set(key, value))
+	}
+	checkError(writer.Close())
+	return must(writer.Metadata()).Size
+}
+
+// printSizes writes the first 200,000 records of each format, of a group of 2^27 keys.
+func printSizes() {
+	const recordCount = 200_000
+	*keyCount = 1 << 27
+	printFormats := func(formats map[string]recordFormat, isByHash bool) {
+		for _, name := range slices.Sorted(maps.Keys(formats)) {
+			if encode := formats[name]; encode != nil {
+				fmt.Printf("%s %.1f, ", name, float64(writeTable(vfs.NewMem(), "table", encode, isByHash, 0, recordCount))/recordCount)
+			}
+		}
+	}
+	printFormats(headFormats, false)
+	printFormats(referenceFormats, true)
+	fmt.Println("bytes per record")
+}
+
+func buildDatabase(db *pebble.DB) {
+	ingestRecords := func(encode recordFormat, isByHash bool) {
+		pace.SystemRuntime{}.RunAll(int(*keyCount / *tableRecordCount), runtime.GOMAXPROCS(0), func(table int) {
+			path, start := filepath.Join(*directory, fmt.Sprintf("input-%d", table)), uint64(table)**tableRecordCount
+			writeTable(vfs.Default, path, encode, isByHash, start, start+*tableRecordCount)
+			checkError(db.Ingest(context.Background(), []string{path}))
+		})
+	}
+	ingestRecords(headFormats[*headFormatName], false)
+	if encode := referenceFormats[*referenceFormatName]; encode != nil {
+		ingestRecords(encode, true)
+	}
+	fmt.Print("build")
+}
+
+// overwriteKeys applies batches of 100 overwrites, and waits for the compactions. It reads no previous head.
+func overwriteKeys(db *pebble.DB) {
+	encodeHead, encodeReference := headFormats[*headFormatName], referenceFormats[*referenceFormatName]
+	generations, startCPU := make([]uint8, *keyCount), readCPUSeconds()
+	var writes store.SortedWrites
+	var key, value []byte
+	for count := 1; count <= *writeCount; count++ {
+		index := rand.Uint64N(*keyCount) //nolint:gosec // A workload needs no secret numbers.
+		generations[index]++
+		key, value = encodeHead(key[:0], value[:0], index, generations[index])
+		writes.Add(pebble.InternalKeyKindSet, key, value)
+		if encodeReference != nil {
+			key, value = encodeReference(key[:0], value[:0], index, generations[index]-1)
+			writes.Add(pebble.InternalKeyKindDelete, key, nil)
+			key, value = encodeReference(key[:0], value[:0], index, generations[index])
+			writes.Add(pebble.InternalKeyKindSet, key, value)
+		}
+		if count%100 == 0 {
+			batch := db.NewBatch()
+			writes.MoveTo(batch)
+			checkError(batch.Commit(pebble.NoSync))
+			checkError(batch.Close())
+		}
+	}
+	checkError(db.Flush())
+	for time.Sleep(200 * time.Millisecond); db.Metrics().Compact.NumInProgress > 0; {
+		time.Sleep(200 * time.Millisecond)
+	}
+	var writtenBytes uint64
+	for _, level := range db.Metrics().Levels {
+		writtenBytes += level.TableBytesFlushed + level.TableBytesCompacted
+	}
+	fmt.Printf("overwrite: %.1f µs and %d table bytes each", 1e6*(readCPUSeconds()-startCPU)/float64(*writeCount), writtenBytes/uint64(*writeCount))
+}
+
+func measureLookups(db *pebble.DB) {
+	lookUpKey := func(int) {
+		key := appendIndexKey(append(make([]byte, 0, 64), store.HeadPrefix), rand.Uint64N(*keyCount)) //nolint:gosec // As above.
+		if *isAbsent {
+			key = append(key, '-')
+		}
+		iterator := must(db.NewIter(&pebble.IterOptions{UseL6Filters: *hasLastLevelFilter}))
+		if isFound := iterator.SeekPrefixGE(key); isFound == *isAbsent || isFound && len(iterator.Value()) < 32 {
+			panic(fmt.Sprintf("lookup of key %q: found=%t, error %v", key, isFound, iterator.Error()))
+		}
+		checkError(iterator.Close())
+	}
+	pace.SystemRuntime{}.RunAll(*lookupCount, readerCount, lookUpKey)
+	diskReadCount.Store(0)
+	diskReadBytes.Store(0)
+	startCPU, count := readCPUSeconds(), float64(*lookupCount)
+	pace.SystemRuntime{}.RunAll(*lookupCount, readerCount, lookUpKey)
+	fmt.Printf("lookup: %.2f reads, %.1f KiB, %.1f µs of CPU",
+		float64(diskReadCount.Load())/count, float64(diskReadBytes.Load())/count/1024, 1e6*(readCPUSeconds()-startCPU)/count)
+}
+
+// scanHeads derives the reference lists of all 16,384 placement groups from protobuf heads, as 8-byte fingerprints.
+func scanHeads(db *pebble.DB) {
+	lists := make([][]uint64, 1<<14)
+	measureScan(db, store.HeadPrefix, func(_, head []byte) {
+		hash := store.ParseHeadSummary(head).Hash
+		list := &lists[binary.BigEndian.Uint16(hash)>>2]
+		*list = append(*list, mixBits(binary.LittleEndian.Uint64(hash[2:])))
+	})
+}
+
+// listReferences reads the stored references, and copies as much of each as scanHeads derives.
+func listReferences(db *pebble.DB) {
+	var list []uint64
+	measureScan(db, store.ReferencePrefix, func(key, _ []byte) { list = append(list[:len(list)%8192], binary.LittleEndian.Uint64(key[3:])) })
+}
+
+func measureScan(db *pebble.DB, prefix byte, visit func(key, value []byte)) {
+	iterator, startCPU, count := must(db.NewIter(nil)), readCPUSeconds(), uint64(0)
+	checkError(store.ScanBounds(iterator, store.GetPrefixBounds(prefix), func(key, value []byte) bool {
+		visit(key, value)
+		count++
+		return true
+	}))
+	checkError(iterator.Close())
+	fmt.Printf("scan of %d records: %.3f µs each", count, 1e6*(readCPUSeconds()-startCPU)/float64(count))
+}
