@@ -79,8 +79,9 @@ func (c *HeadCodec) Decode(key, record []byte) []byte {
 	if len(nodeIDs) > 0 {
 		head = protowire.AppendBytes(append(head, receiptNodeIDsTag), nodeIDs)
 	}
-	c.head = append(head, rest...)
-	return c.head
+	head = append(head, rest...)
+	c.head = head
+	return head
 }
 
 // Summarize returns the summary of the head in key's record.
