@@ -6,16 +6,16 @@ import (
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/corvane/certkv/internal/encoding/batch"
 )
+
+const maxConcurrentGets = 128
 
 // GetMany returns the items of keys in their order, with nil for an absent key. Each is read like by Get, so they
 // are not of one instant. It fails if any get does.
 func (c *Client) GetMany(ctx context.Context, keys []string) ([]*Item, error) {
 	items := make([]*Item, len(keys))
 	gets, ctx := errgroup.WithContext(ctx)
-	gets.SetLimit(batch.MaxOperations)
+	gets.SetLimit(maxConcurrentGets)
 	for index, key := range keys {
 		gets.Go(func() (err error) {
 			if items[index], err = c.Get(ctx, key, nil); err != nil && !errors.Is(err, ErrNotFound) {

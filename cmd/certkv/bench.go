@@ -53,7 +53,7 @@ func newBenchCommand() *cobra.Command {
 	set.DurationVar(&options.Duration, "duration", 30*time.Second, "length of each measurement")
 	set.DurationVar(&options.Warmup, "warmup", 3*time.Second, "unmeasured traffic before each measurement")
 	set.IntVar(&options.ConnectionCount, "connections", 2048, "limit on requests in flight; up to twice as many connections stay open")
-	set.BoolVar(&options.IsMultiplexed, "multiplex", false, "send the concurrent operations of each tenant in batches, as the Go client does")
+	set.BoolVar(&options.IsMultiplexed, "multiplex", false, "send all tenants' requests over one stream to each gateway, as the Go client does")
 	set.BoolVar(&options.UsesAffinity, "affinity", false, "send each tenant's requests to the gateways that it prefers, as the clients do")
 	set.IntVar(&options.VerifyKeyCount, "verify-keys", 100_000, "limit on the written keys that are read back at the end")
 	set.StringVar(&options.StatePath, "state", "", "file that keeps the data set between runs; if it exists, the preload is skipped")

@@ -19,6 +19,7 @@ import (
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/encoding/batch"
+	"github.com/corvane/certkv/test/batchclient"
 )
 
 // encodeFrames takes requests whose header and body are separated by "|".
@@ -38,7 +39,7 @@ func decodeFrames(t *testing.T, received response) (responses []response, status
 	require.NoError(t, err)
 	responses, statuses = make([]response, len(frames)), make([]int, len(frames))
 	for _, frame := range frames {
-		decoded, err := batch.DecodeResponse(frame)
+		decoded, err := batchclient.DecodeResponse(frame)
 		require.NoError(t, err)
 		require.NoError(t, decoded.Body.Close())
 		responses[frame.ID], statuses[frame.ID] = response{decoded.StatusCode, decoded.Header, frame.Body}, decoded.StatusCode

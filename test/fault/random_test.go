@@ -133,7 +133,8 @@ func injectRandomFaults(s *scenario) {
 func TestRandomFaults(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	t.Parallel()
-	for name, driver := range map[string]history.Driver{"native": history.NativeDriver{}, "workers": history.WorkersDriver{}} {
+	drivers := map[string]history.Driver{"native": history.NativeDriver{}, "stream": history.StreamDriver{}, "workers": history.WorkersDriver{}}
+	for name, driver := range drivers {
 		t.Run(name, func(t *testing.T) {
 			runScenarioWithDriver(t, driver, injectRandomFaults, setRepairDelay(2*time.Second))
 		})

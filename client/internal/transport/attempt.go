@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/affinity"
-	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/encoding/progress"
+	"github.com/corvane/certkv/internal/encoding/stream"
 )
 
 type attemptResult struct {
@@ -93,7 +93,6 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 		defer stopProbes()
 		go t.probeGateway(probeContext, baseURL, onProgress)
 	}
-	ctx = batch.WithProgress(ctx, onProgress)
 	outgoing, err := http.NewRequestWithContext(ctx, request.Method, baseURL+request.Target, http.NoBody)
 	if err != nil {
 		return nil, err
@@ -111,13 +110,13 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	if len(request.Body) > 0 {
 		outgoing.ContentLength, outgoing.Body = int64(len(request.Body)), newRequestBody(request.Body, onProgress)
 	}
-	incoming, err := t.batches.RoundTrip(outgoing)
+	incoming, err := t.streams.Send(outgoing, stream.Exchange{BaseURL: baseURL, Target: request.Target, Body: request.Body, OnProgress: onProgress})
 	if err != nil {
 		return nil, err
 	}
 	defer incoming.Body.Close()
 	if request.IsLongRunning && progress.IsWrapper(incoming) {
-		if incoming, err = progress.ReadResponse(batch.NewProgressReader(incoming.Body, onProgress)); err != nil { //nolint:bodyclose // It reads from the wrapper's.
+		if incoming, err = progress.ReadResponse(progressReader{incoming.Body, onProgress}); err != nil { //nolint:bodyclose // It reads from the wrapper's.
 			return nil, err
 		}
 	}
@@ -127,7 +126,7 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	}
 	response := &Response{StatusCode: incoming.StatusCode, Header: incoming.Header}
 	if request.Method != http.MethodHead {
-		response.Body, err = readBody(batch.NewProgressReader(incoming.Body, onProgress), incoming.ContentLength, request.MaxResponseBytes)
+		response.Body, err = readBody(progressReader{incoming.Body, onProgress}, incoming.ContentLength, request.MaxResponseBytes)
 	}
 	if request.Method == http.MethodGet {
 		return request.resumption.joinResponse(response, err)
@@ -141,7 +140,7 @@ func newRequestBody(content []byte, onProgress func()) io.ReadCloser {
 	if len(content) <= maxUntrackedBytes {
 		return io.NopCloser(bytes.NewReader(content))
 	}
-	return io.NopCloser(batch.NewProgressReader(bytes.NewReader(content), onProgress))
+	return io.NopCloser(progressReader{bytes.NewReader(content), onProgress})
 }
 
 func readBody(source io.Reader, declaredBytes, maxBytes int64) ([]byte, error) {
@@ -157,4 +156,16 @@ func readBody(source io.Reader, declaredBytes, maxBytes int64) ([]byte, error) {
 		return nil, fmt.Errorf("response exceeds the limit of %d bytes", maxBytes)
 	}
 	return content, nil
+}
+
+// progressReader calls onProgress after each read of source.
+type progressReader struct {
+	source     io.Reader
+	onProgress func()
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	r.onProgress()
+	return byteCount, err
 }

@@ -1,8 +1,25 @@
 package transport
 
+import (
+	"errors"
+	"strings"
+)
+
 // Fork returns a transport for another tenant. It shares everything but the write deadline and the affinity, which are per tenant.
 func (t *Transport) Fork() *Transport {
-	fork := &Transport{config: t.config, authorization: t.authorization, connections: t.connections, batches: t.batches, endpoints: t.endpoints}
+	fork := &Transport{config: t.config, authorization: t.authorization, connections: t.connections, streams: t.streams, endpoints: t.endpoints}
 	fork.nextIndex.Store(t.nextIndex.Add(1))
 	return fork
+}
+
+// ForkWithToken is Fork for a tenant with a token of its own.
+func (t *Transport) ForkWithToken(token string) (*Transport, error) {
+	if token == "" {
+		return nil, errors.New("token is empty")
+	} else if strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return nil, errors.New("token contains a space or a character that is not printable ASCII")
+	}
+	fork := t.Fork()
+	fork.authorization = []string{"Bearer " + token}
+	return fork, nil
 }

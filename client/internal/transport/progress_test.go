@@ -11,7 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane/certkv/internal/encoding/batch"
+	"github.com/corvane/certkv/internal/encoding/stream"
+	"github.com/corvane/certkv/internal/encoding/stream/streamtest"
 )
 
 // pipeListener has connections in memory, which work in virtual time.
@@ -63,19 +64,22 @@ func TestLongRequestEndsOnlyOnASilentGateway(t *testing.T) {
 	})
 }
 
-func TestSlowBatchDoesNotStallItsLaterCalls(t *testing.T) {
+func TestSlowStreamDoesNotStallItsLaterCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sender := connectInMemory(t, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("X-Certkv", "1")
-			var ids []uint16
-			for frame, err := batch.ReadFrame(request.Body); err == nil; frame, err = batch.ReadFrame(request.Body) {
-				ids = append(ids, frame.ID)
-			}
-			time.Sleep(time.Second)
-			for _, id := range ids {
-				_, _ = writer.Write(batch.AppendFrame(nil, batch.Frame{ID: id, Header: []byte("HTTP/1.1 200 OK\r\nX-Certkv: 1\r\n")}))
-				writer.(http.Flusher).Flush()
+			if request.URL.Path != stream.Path {
 				time.Sleep(time.Second)
+				return
+			}
+			peer, _ := streamtest.Accept(writer, 1000)
+			defer peer.Close()
+			for frame, err := peer.ReadFrame(); err == nil; frame, err = peer.ReadFrame() {
+				if frame.Type == stream.TypeMessage {
+					time.Sleep(time.Second)
+					header := []byte("HTTP/1.1 200 OK\r\nX-Certkv: 1\r\n\r\n")
+					_ = peer.WriteFrames(stream.Frame{Type: stream.TypeMessage, IsLast: true, ID: frame.ID, Header: header})
+				}
 			}
 		})
 		sender.config.RetryTimeout = -1

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/affinity"
-	"github.com/corvane/certkv/internal/encoding/batch"
+	"github.com/corvane/certkv/internal/encoding/stream"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 	initialBackoff      = 25 * time.Millisecond
 	maxBackoff          = time.Second
 	maxIdleConnections  = 256
-	// With maxDirectRequests in flight to a gateway, further operations on keys share batches.
+	// With maxDirectRequests in flight to a gateway, a stream is opened, which then carries all tenants' requests.
 	maxDirectRequests = 2
 )
 
@@ -95,8 +95,8 @@ type Transport struct {
 	config        Config
 	authorization []string
 	connections   *http.Transport
-	batches       *batch.Transport // sends through connections
-	endpoints     []endpoint       // sorted
+	streams       *stream.Transport // sends through connections
+	endpoints     []endpoint        // sorted
 	preference    affinity.Preference
 	nextIndex     atomic.Uint64
 	deadlines     deadlineCache
@@ -105,19 +105,24 @@ type Transport struct {
 
 // New checks config. It opens no connection.
 func New(config Config) (*Transport, error) {
+	shared, err := NewWithoutToken(config)
+	if err != nil {
+		return nil, err
+	}
+	return shared.ForkWithToken(config.Token)
+}
+
+// NewWithoutToken returns a transport that only serves ForkWithToken and Close.
+func NewWithoutToken(config Config) (*Transport, error) {
 	switch {
 	case len(config.Endpoints) == 0:
 		return nil, errors.New("endpoints is empty; expected the URL of at least one gateway")
-	case config.Token == "":
-		return nil, errors.New("token is empty")
-	case strings.ContainsFunc(config.Token, func(character rune) bool { return character <= ' ' || character > '~' }):
-		return nil, errors.New("token contains a space or a character that is not printable ASCII")
 	case config.RetryTimeout > maxRetryTimeout:
 		return nil, fmt.Errorf("retry timeout is %s; the limit is %s", config.RetryTimeout, maxRetryTimeout)
 	}
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
-	t := &Transport{config: config, authorization: []string{"Bearer " + config.Token}, endpoints: make([]endpoint, len(config.Endpoints))}
+	t := &Transport{config: config, endpoints: make([]endpoint, len(config.Endpoints))}
 	for index, text := range slices.Sorted(slices.Values(config.Endpoints)) {
 		parsed, err := url.Parse(text)
 		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(text, "?#") {
@@ -131,12 +136,15 @@ func New(config Config) (*Transport, error) {
 		TLSClientConfig: config.TLSConfig, TLSHandshakeTimeout: config.StallTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
 	}
-	t.batches = batch.NewTransport(t.connections, maxDirectRequests)
+	t.streams = stream.NewTransport(t.connections, maxDirectRequests)
 	return t, nil
 }
 
-// Close closes idle connections.
-func (t *Transport) Close() { t.connections.CloseIdleConnections() }
+// Close closes the idle connections, and each stream once it is idle.
+func (t *Transport) Close() {
+	t.streams.Close()
+	t.connections.CloseIdleConnections()
+}
 
 // Send makes attempts until one gives a definite result, the retry timeout passes or ctx ends.
 // Once an attempt of a write may have taken effect, only the cluster's recorded result, which is success, a failed

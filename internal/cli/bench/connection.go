@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"net/url"
 	"strconv"
 	"syscall"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/affinity"
+	"github.com/corvane/certkv/internal/encoding/stream"
 )
 
 const (
@@ -30,6 +30,7 @@ const (
 	// maxCopiedTailBytes is the size up to which a copy is cheaper than a vectored write.
 	maxCopiedTailBytes = 4 << 10
 	chunkedLength      = -1
+	versionAndHostName = " HTTP/1.1\r\nHost: "
 )
 
 var errNotConnected = errors.New("no endpoint accepts connections")
@@ -57,9 +58,11 @@ func parseEndpoint(text string) (endpoint, error) {
 type connection struct {
 	endpoint endpoint
 	pool     *connectionPool
-	// multiplexer, unless nil, replaces the socket.
-	multiplexer     http.RoundTripper
-	multiplexedBody bytes.Buffer
+	// dialer, unless nil, has the stream that replaces the socket while isStreamed.
+	dialer     *stream.Dialer
+	streamed   *streamedCall
+	isStreamed bool
+	token      string // of the current request
 	// renewed, unless nil, asks for its range with the current request.
 	renewed *affinity.Preference
 
@@ -76,9 +79,6 @@ type connection struct {
 
 // prepare connects if necessary, and leaves at least requestTimeout until the deadline.
 func (c *connection) prepare(now int64) error {
-	if c.multiplexer != nil {
-		return nil
-	}
 	idleTime := time.Duration(now - c.usedAt)
 	if c.socket != nil && (idleTime > maxIdleTime || idleTime > probeIdleTime && hasInput(c.socket)) {
 		c.close()
@@ -123,7 +123,6 @@ func (c *connection) dial() error {
 	if c.reader == nil {
 		c.reader = bufio.NewReaderSize(nil, readBufferBytes)
 	}
-	c.reader.Reset(socket)
 	c.socket, c.deadlineAt = socket, 0
 	return nil
 }
@@ -142,7 +141,8 @@ func (c *connection) beginRequest(method, targetPrefix string) {
 
 // endHeader completes the header. A negative contentLength omits that field.
 func (c *connection) endHeader(token string, contentLength int) {
-	request := append(append(c.request, " HTTP/1.1\r\nHost: "...), c.endpoint.address...)
+	c.token = token
+	request := append(append(c.request, versionAndHostName...), c.endpoint.address...)
 	request = append(append(request, "\r\nAuthorization: Bearer "...), token...)
 	if c.renewed != nil {
 		request = append(request, "\r\n"+affinity.RequestHeader+": 1"...)
@@ -157,9 +157,17 @@ func (c *connection) endHeader(token string, contentLength int) {
 // roundTrip sends c.request followed by tail, and reads the response header.
 // The caller reads the body and calls finishResponse.
 func (c *connection) roundTrip(tail []byte) (responseHeader, error) {
-	if c.multiplexer != nil {
-		return c.sendMultiplexed(tail)
+	if c.isStreamed {
+		header, err := c.sendStreamed(tail)
+		if !errors.Is(err, stream.ErrNoStream) {
+			return header, err
+		}
+		c.isStreamed = false // The stream was retired since prepareStream.
+		if err := c.prepare(c.streamed.deadlineAt - int64(requestTimeout)); err != nil {
+			return header, err
+		}
 	}
+	c.reader.Reset(c.socket)
 	var writeErr error
 	if len(tail) <= maxCopiedTailBytes {
 		c.request = append(c.request, tail...)
@@ -191,7 +199,9 @@ func (c *connection) exchange(tail []byte) (responseHeader, []byte, error) {
 }
 
 func (c *connection) finishResponse(header responseHeader, err error) {
-	if err != nil || header.closes {
+	if c.isStreamed {
+		c.finishStreamed()
+	} else if err != nil || header.closes {
 		c.close()
 	}
 }

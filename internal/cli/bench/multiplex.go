@@ -4,67 +4,77 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/http"
-	"strings"
+	"os"
+	"time"
 
-	"github.com/corvane/certkv/internal/cluster/affinity"
-	"github.com/corvane/certkv/internal/encoding/batch"
+	"github.com/corvane/certkv/internal/encoding/stream"
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
-// newMultiplexer returns the Go client's transport, except that every operation on a key joins a batch.
-func newMultiplexer(connectionCount int) (multiplexer http.RoundTripper, closeConnections func()) {
-	base := &http.Transport{
-		DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, DisableCompression: true,
-		MaxIdleConnsPerHost: connectionCount, IdleConnTimeout: maxIdleTime, ReadBufferSize: readBufferBytes,
-	}
-	return batch.NewTransport(base, 0), base.CloseIdleConnections
+func newStreamDialer(gateway endpoint) *stream.Dialer {
+	base := &http.Transport{DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, IdleConnTimeout: time.Second}
+	return stream.NewDialer(base, gateway.url)
 }
 
-// sendMultiplexed is roundTrip through the multiplexer. It leaves the response's body in c.reader.
-func (c *connection) sendMultiplexed(tail []byte) (header responseHeader, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
-	defer cancel()
-	request, err := c.convertRequest(ctx, tail)
-	if err != nil {
-		return header, err
-	}
-	response, err := c.multiplexer.RoundTrip(request)
-	if err != nil {
-		return header, err
-	}
-	defer response.Body.Close()
-	if c.renewed != nil {
-		c.renewed.RecordHeader(response.Header.Get(affinity.ResponseHeader))
-	}
-	c.multiplexedBody.Reset()
-	header.status = response.StatusCode
-	for _, name := range [...]string{"Etag", "X-Content-Hash", "X-Expires-At"} {
-		header.setField([]byte(name), []byte(response.Header.Get(name)))
-	}
-	header.contentLength, err = c.multiplexedBody.ReadFrom(response.Body)
-	if c.reader == nil {
-		c.reader = bufio.NewReaderSize(nil, readBufferBytes)
-	}
-	c.reader.Reset(&c.multiplexedBody)
-	return header, err
+// streamedCall is the state of a connection whose requests go over its gateway's stream.
+type streamedCall struct {
+	stream.Call
+	// ctx serves many requests, because a timer for each would cost as much as the rest of it.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	deadlineAt int64
+	header     []byte
+	body       []byte // from buffer.Get
 }
 
-// convertRequest copies c.request and tail, because a transport may read them after it has returned.
-func (c *connection) convertRequest(ctx context.Context, tail []byte) (*http.Request, error) {
-	encodedHeader, stamp, _ := bytes.Cut(c.request, []byte("\r\n\r\n"))
-	method, rest, _ := strings.Cut(string(encodedHeader), " ")
-	target, rest, _ := strings.Cut(rest, " ")
-	_, rest, _ = strings.Cut(rest, "Authorization: ")
-	authorization, _, _ := strings.Cut(rest, "\r\n")
-	body := bytes.NewReader(bytes.Join([][]byte{stamp, tail}, nil))
-	request, err := http.NewRequestWithContext(ctx, method, c.endpoint.url+target, body)
+// prepareStream is prepare for a tenant's request. It reports false if the request needs a socket of its own.
+func (c *connection) prepareStream(token string, now int64) bool {
+	if c.streamed == nil {
+		c.streamed = &streamedCall{cancel: func() {}}
+	}
+	call := c.streamed
+	if call.deadlineAt-now < int64(requestTimeout) {
+		call.cancel()
+		call.deadlineAt = now + int64(requestTimeout+time.Second)
+		call.ctx, call.cancel = context.WithTimeoutCause(context.Background(), requestTimeout+time.Second, os.ErrDeadlineExceeded)
+	}
+	return c.dialer.IsOpen() || c.dialer.Open(call.ctx, "Bearer "+token) == nil
+}
+
+// sendStreamed is roundTrip over the stream. It leaves the response's body in c.reader.
+func (c *connection) sendStreamed(tail []byte) (responseHeader, error) {
+	call := c.streamed
+	header, stamp, _ := bytes.Cut(c.request, []byte("\r\n\r\n"))
+	startLine, fields, _ := bytes.Cut(header, []byte(versionAndHostName))
+	_, fields, _ = bytes.Cut(fields, []byte("\r\n"))
+	call.header = append(append(append(append(call.header[:0], startLine...), "\r\n"...), fields...), "\r\n"...)
+	if size := len(stamp) + len(tail); size > 0 {
+		call.body = append(append(buffer.Get(size)[:0], stamp...), tail...)
+	}
+	request := stream.Request{Header: call.header, Body: call.body, Tenant: c.token}
+	err := c.dialer.Start(call.ctx, &call.Call, request, func() string { return "Bearer " + c.token })
+	var response responseHeader
+	if err == nil {
+		if c.reader == nil {
+			c.reader = bufio.NewReaderSize(nil, readBufferBytes)
+		}
+		c.reader.Reset(call)
+		response, err = c.readHeader()
+	}
 	if err != nil {
-		return nil, err
+		c.finishStreamed()
 	}
-	request.Header.Set("Authorization", authorization)
-	if c.renewed != nil {
-		request.Header.Set(affinity.RequestHeader, "1")
+	if errors.Is(err, stream.ErrNoCredit) || errors.Is(err, stream.ErrRefused) {
+		err = newStatusError(http.StatusServiceUnavailable, []byte(err.Error()))
 	}
-	return request, nil
+	return response, err
+}
+
+func (c *connection) finishStreamed() {
+	_ = c.streamed.Close() // cannot fail
+	buffer.Put(c.streamed.body)
+	c.streamed.body = nil
 }

@@ -54,7 +54,7 @@ func (p *connectionPool) releaseConnection(released *connection) {
 	defer p.mutex.Unlock()
 	if p.busyCount--; p.busyCount+len(p.idle) >= p.limit {
 		released.close()
-	} else if released.socket != nil || released.multiplexer != nil {
+	} else if released.socket != nil || released.isStreamed {
 		p.idle = append(p.idle, released)
 	}
 }
@@ -66,8 +66,8 @@ func (p *connectionPool) setAvoidance(until int64) {
 }
 
 // acquireConnection sets w.connection to an open connection. Like the clients, it follows preference, which may be nil,
-// or else rotates, and spreads the requests of an unusable gateway over all others.
-func (w *worker) acquireConnection(preference *affinity.Preference, now int64) (err error) {
+// or else rotates, and spreads the requests of an unusable gateway over all others. token is empty unless it is a tenant's.
+func (w *worker) acquireConnection(preference *affinity.Preference, token string, now int64) (err error) {
 	w.releaseConnection()
 	position, count := w.choosePosition(preference), len(w.pools)
 	for attempt := range 2 * count {
@@ -75,11 +75,7 @@ func (w *worker) acquireConnection(preference *affinity.Preference, now int64) (
 		if w.connection = pool.acquireConnection(now, attempt >= count); w.connection == nil {
 			continue
 		}
-		previous := w.connection.socket
-		if err = w.connection.prepare(now); err == nil {
-			if w.connection.socket != previous {
-				pool.setAvoidance(0)
-			}
+		if err = w.connection.prepareRequest(token, now); err == nil {
 			if w.connection.renewed = nil; preference != nil && preference.NeedsRenewal() {
 				w.connection.renewed = preference
 			}
@@ -90,6 +86,18 @@ func (w *worker) acquireConnection(preference *affinity.Preference, now int64) (
 		w.releaseConnection()
 	}
 	return fmt.Errorf("%w: %w", errNotConnected, err)
+}
+
+// prepareRequest selects the stream or the socket. A new connection to the gateway ends its avoidance.
+func (c *connection) prepareRequest(token string, now int64) (err error) {
+	previous, wasOpen := c.socket, c.dialer != nil && c.dialer.IsOpen()
+	if c.isStreamed = c.dialer != nil && token != "" && c.prepareStream(token, now); !c.isStreamed {
+		err = c.prepare(now)
+	}
+	if err == nil && (c.socket != previous || c.isStreamed && !wasOpen) {
+		c.pool.setAvoidance(0)
+	}
+	return err
 }
 
 func (s *session) choosePosition(preference *affinity.Preference) affinity.Position {

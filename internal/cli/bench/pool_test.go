@@ -62,7 +62,7 @@ func countAcquisitions(t *testing.T, s *session, preferredIndex int, now int64) 
 	width := uint32(affinity.PositionCount / len(s.pools))
 	for index, w := range s.workers {
 		preference.RecordRange(affinity.Range{Start: uint32(preferredIndex)*width + uint32(index), Width: 1})
-		require.NoError(t, w.acquireConnection(&preference, now))
+		require.NoError(t, w.acquireConnection(&preference, "", now))
 	}
 	for index := range s.pools {
 		counts = append(counts, s.pools[index].busyCount)

@@ -52,7 +52,7 @@ type Options struct {
 	FindMaxRate      bool
 	Warmup, Duration time.Duration
 	ConnectionCount  int
-	// IsMultiplexed coalesces the concurrent operations of each tenant into batches.
+	// IsMultiplexed sends all tenants' requests over one stream to each gateway that has the route.
 	IsMultiplexed bool
 	// UsesAffinity sends each tenant's requests to the gateways that it prefers.
 	UsesAffinity bool

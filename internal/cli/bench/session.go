@@ -3,7 +3,6 @@ package bench
 import (
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,10 +30,8 @@ type session struct {
 	// scheduleCount varies the requests from one measurement to the next, also across a state file.
 	scheduleCount uint64
 
-	multiplexer      http.RoundTripper // nil unless options.IsMultiplexed
-	closeMultiplexer func()
-	pools            []connectionPool // by endpoint
-	rotation         atomic.Uint32
+	pools    []connectionPool // by endpoint
+	rotation atomic.Uint32
 }
 
 func newSession(options *Options) (*session, error) {
@@ -47,13 +44,13 @@ func newSession(options *Options) (*session, error) {
 		s.endpoints = append(s.endpoints, parsed)
 	}
 	s.data, s.values = newDataset(s.workload, options.Shard), newValueSource(s.workload)
-	if options.IsMultiplexed {
-		s.multiplexer, s.closeMultiplexer = newMultiplexer(options.ConnectionCount)
-	}
 	s.pools = make([]connectionPool, len(s.endpoints))
 	for index := range s.pools {
 		pool := &s.pools[index]
-		pool.template = connection{endpoint: s.endpoints[index], pool: pool, multiplexer: s.multiplexer}
+		pool.template = connection{endpoint: s.endpoints[index], pool: pool}
+		if options.IsMultiplexed {
+			pool.template.dialer = newStreamDialer(s.endpoints[index])
+		}
 		pool.limit = max(maxShareFactor*options.ConnectionCount/len(s.pools), minPoolLimit)
 	}
 	for range options.ConnectionCount {
@@ -63,10 +60,10 @@ func newSession(options *Options) (*session, error) {
 }
 
 func (s *session) closeConnections() {
-	if s.multiplexer != nil {
-		s.closeMultiplexer()
-	}
 	for index := range s.pools {
+		if dialer := s.pools[index].template.dialer; dialer != nil {
+			dialer.Close()
+		}
 		for _, idle := range s.pools[index].idle {
 			idle.close()
 		}

@@ -93,11 +93,14 @@ func (w *worker) executeOperation(kind operation) outcome {
 // beginRequest acquires a connection for owner, which may be nil, and starts the request line. It fails in the outcome's err.
 func (w *worker) beginRequest(owner *tenant, requestClass class, method, targetPrefix string) outcome {
 	var preference *affinity.Preference
-	if owner != nil && w.options.UsesAffinity {
-		preference = &owner.preference
+	var token string
+	if owner != nil {
+		if token = owner.token; w.options.UsesAffinity {
+			preference = &owner.preference
+		}
 	}
 	now := w.clock.getTime()
-	result := outcome{class: requestClass, during: interval{now, now}, err: w.acquireConnection(preference, now)}
+	result := outcome{class: requestClass, during: interval{now, now}, err: w.acquireConnection(preference, token, now)}
 	if result.err == nil {
 		w.connection.beginRequest(method, targetPrefix)
 	}

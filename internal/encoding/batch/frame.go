@@ -1,11 +1,11 @@
-// Package batch has the wire format of POST /v1/batch, and an HTTP transport that coalesces concurrent requests on it.
-// See docs/api.md and journal/multiplexing.md.
+// Package batch has the wire format of POST /v1/batch. See docs/api.md and journal/multiplexing.md.
 package batch
 
 import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net/http"
 )
 
 // The route and its limits.
@@ -86,4 +86,14 @@ func ReadFrame(source io.Reader) (Frame, error) {
 		return Frame{}, err
 	}
 	return Frame{id, content[:headerSize], content[headerSize:]}, nil
+}
+
+// IsOperation reports whether a batch can carry a request with this method and path.
+func IsOperation[T string | []byte](method, path T) bool {
+	const keyPathPrefix = "/v1/keys/"
+	switch string(method) {
+	case http.MethodGet, http.MethodHead, http.MethodPut, http.MethodDelete:
+		return string(path) == "/v1/key" || string(path[:min(len(path), len(keyPathPrefix))]) == keyPathPrefix
+	}
+	return false
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/gateway/gatewaytest"
 	"github.com/corvane/certkv/internal/gateway/workerskv"
+	"github.com/corvane/certkv/test/batchclient"
 )
 
 const readOnlyMessage = "token " + gatewaytest.ReadOnlyToken + " is read-only"
@@ -107,7 +108,7 @@ func TestReadOnlyTokenChangesNothingInABatch(t *testing.T) {
 	for range statuses {
 		frame, err := batch.ReadFrame(response.Body)
 		require.NoError(t, err)
-		result, err := batch.DecodeResponse(frame)
+		result, err := batchclient.DecodeResponse(frame)
 		require.NoError(t, err)
 		require.NoError(t, result.Body.Close())
 		statuses[frame.ID] = result.StatusCode

@@ -7,6 +7,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/encoding/progress"
+	"github.com/corvane/certkv/internal/encoding/stream"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -41,6 +42,8 @@ func (s *server) route(exchange *httpserver.Exchange, operation *gateway.Operati
 	case batch.Path:
 		serveBatch(exchange, operation)
 		return nil
+	case stream.Path:
+		return serveStream(exchange, operation)
 	case "/healthz":
 		if s.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
 			exchange.AddField(progress.Header, []byte("1"))

@@ -31,7 +31,7 @@ type bodyReader struct {
 	exchange       *Exchange
 	length         int
 	chunks         io.Reader
-	frameBody      []byte // the whole body of an operation of a batch
+	frameBody      []byte // the start of the body, from the first frame of a batched or streamed request
 	awaitsContinue bool
 	isStarted      bool // The deadline starts at the first read, because waiting for memory is not the client's delay
 	renewalOffset  int  // the byteCount from which a read renews the deadline
@@ -92,10 +92,12 @@ func (r *bodyReader) Read(destination []byte) (count int, err error) {
 	}
 	input := &r.exchange.input
 	if r.byteCount >= r.renewalOffset {
-		input.renewDeadline(min(limits.GetUploadTimeout(r.byteCount), maxUploadStall))
+		r.renewDeadline(min(limits.GetUploadTimeout(r.byteCount), maxUploadStall))
 		r.renewalOffset = r.byteCount + progressBytes
 	}
-	if r.chunks != nil {
+	if r.exchange.streamed != nil {
+		count, r.err = r.readStreamed(destination)
+	} else if r.chunks != nil {
 		count, r.err = r.readChunked(destination)
 	} else {
 		count, r.err = r.readSized(destination)
@@ -106,9 +108,17 @@ func (r *bodyReader) Read(destination []byte) (count int, err error) {
 	return count, r.err
 }
 
+func (r *bodyReader) renewDeadline(timeout time.Duration) {
+	if e := r.exchange; e.streamed != nil {
+		e.input.deadline = time.Now().Add(timeout)
+	} else {
+		e.input.renewDeadline(timeout)
+	}
+}
+
 func (r *bodyReader) startReading() (err error) {
 	e := r.exchange
-	if r.length == ChunkedLength {
+	if r.length == ChunkedLength && e.streamed == nil {
 		r.chunks = httputil.NewChunkedReader(e.input.getReader())
 	}
 	if r.length == ChunkedLength || r.length > maxOnLoopBytes {

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/gateway/readpath"
+	"github.com/corvane/certkv/internal/gateway/streamserver"
 	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
@@ -53,6 +54,7 @@ type Exchange struct {
 	resume       func(*eventloop.Task) // runContinuation, bound once
 	batch        *runningBatch         // of a request that is an operation of one
 	frameID      uint16
+	streamed     *streamserver.Request // of a request that arrived on a stream
 	// These outlast a suspension.
 	isHead, isHTTP11, isLastRequest bool
 	suspendedFields                 []byte
@@ -81,6 +83,9 @@ type messages struct {
 	// These are set for a request that is a batch.
 	frames     []batch.Frame
 	batchGrant *inflight.SharedGrant
+	// These are set for a request that opens a stream.
+	isUpgrade      bool
+	streamTenantID uint64
 }
 
 func (s *Server) takeExchange(task *eventloop.Task, connection *socket.PolledConn, startedAt time.Time) *Exchange {
@@ -95,7 +100,7 @@ func (s *Server) takeExchange(task *eventloop.Task, connection *socket.PolledCon
 // recycle follows finish.
 func (e *Exchange) recycle() {
 	e.input.releaseBuffer()
-	e.batch, e.body.frameBody = nil, nil
+	e.batch, e.streamed, e.body.frameBody = nil, nil, nil
 	exchangePool.Put(e)
 }
 
@@ -109,7 +114,7 @@ func (e *Exchange) releaseMessages() {
 		m.Request.Reset()
 		m.Response.Reset()
 		m.Target, m.SecurityPolicy, m.fields, m.download, m.parts, m.frames = Target{}, "", m.fields[:0], nil, nil, nil
-		e.messages = nil
+		m.isUpgrade, e.messages = false, nil
 		messagesPool.Put(m)
 	}
 }
@@ -142,7 +147,9 @@ func (e *Exchange) isBodySeparate() bool { return e.download != nil || e.parts !
 
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
 func (e *Exchange) GetArrivalTime() time.Time {
-	if e.IsBatched() {
+	if e.streamed != nil {
+		return e.streamed.GetArrivalTime()
+	} else if e.IsBatched() {
 		return e.batch.arrivalTime
 	}
 	return e.input.connection.GetArrivalTime()
@@ -150,15 +157,21 @@ func (e *Exchange) GetArrivalTime() time.Time {
 
 // IsDisconnected implements admission.Client.
 func (e *Exchange) IsDisconnected(task *eventloop.Task) bool {
-	if e.IsBatched() {
+	if e.streamed != nil {
+		return e.streamed.IsDisconnected(task)
+	} else if e.IsBatched() {
 		return e.batch.isDisconnected(task)
 	}
 	e.input.connection.Task = task // A suspended request continues in another task.
 	return e.input.connection.IsDisconnected()
 }
 
-// SetTenantID counts the connection as one of the tenant's.
-func (e *Exchange) SetTenantID(tenantID uint64) { e.input.connection.SetTenantID(tenantID) }
+// SetTenantID counts the connection as one of the tenant's, unless it is a stream.
+func (e *Exchange) SetTenantID(tenantID uint64) {
+	if e.streamed == nil {
+		e.input.connection.SetTenantID(tenantID)
+	}
+}
 
 // readHeader waits only for a request that has begun.
 func (e *Exchange) readHeader() (err error) {
@@ -189,21 +202,29 @@ func (e *Exchange) readHeader() (err error) {
 
 func (e *Exchange) writeResponse(isReusable bool) error {
 	response := &e.Response
-	if len(response.Body()) > maxOnLoopBytes && e.Holder != nil {
-		e.SetBodyParts([][]byte{response.Body()})
-	}
+	e.separateLargeBody()
 	if !isReusable {
 		response.SetConnectionClose()
 	} else if !e.isHTTP11 {
 		response.Header.Set(fasthttp.HeaderConnection, "keep-alive")
 	}
-	switch err := e.writeBuffered(); {
-	case err != nil || e.IsHead() || !e.isBodySeparate():
+	if err := e.writeBuffered(); err != nil || e.IsHead() || !e.isBodySeparate() {
 		return err
-	case e.download != nil:
-		return e.download.SendTo(e.input.connection)
 	}
-	return e.Holder.SendParts(e.input.connection, e.parts, func() { response.ReleaseBody(0) })
+	return e.sendSeparateBody(e.input.connection)
+}
+
+func (e *Exchange) separateLargeBody() {
+	if body := e.Response.Body(); len(body) > maxOnLoopBytes && e.Holder != nil {
+		e.SetBodyParts([][]byte{body})
+	}
+}
+
+func (e *Exchange) sendSeparateBody(output inflight.Output) error {
+	if e.download != nil {
+		return e.download.SendTo(output)
+	}
+	return e.Holder.SendParts(output, e.parts, func() { e.Response.ReleaseBody(0) })
 }
 
 // writeBuffered writes the header, and the body unless that is separate.

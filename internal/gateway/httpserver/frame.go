@@ -14,40 +14,62 @@ import (
 var lineEnd = []byte("\r\n")
 
 // readFrame is readHeader for an operation of a batch.
-func (e *Exchange) readFrame(frame batch.Frame) (err error) {
-	e.takeMessages()
-	header := &e.Request.Header
-	e.body = bodyReader{length: len(frame.Body), frameBody: frame.Body, err: io.EOF}
-	startLine, fields, _ := bytes.Cut(frame.Header, lineEnd)
-	method, target, _ := bytes.Cut(startLine, []byte(" "))
-	e.frameID, e.isHead = frame.ID, string(method) == fasthttp.MethodHead
-	if e.Target, err = parseTarget(nil, target); err != nil {
+func (e *Exchange) readFrame(frame batch.Frame) error {
+	e.frameID, e.body = frame.ID, bodyReader{length: len(frame.Body), frameBody: frame.Body, err: io.EOF}
+	if _, err := e.parseFrameHeader(frame.Header); err != nil {
 		return err
 	}
-	if !bytes.HasPrefix(target, []byte("/")) || !batch.IsOperation(method, e.Target.Path) || bytes.IndexByte(target, ' ') >= 0 {
-		return fmt.Errorf("the start line is %.200q; expected GET, HEAD, PUT or DELETE and the target of a key", startLine)
+	header := &e.Request.Header
+	if !batch.IsOperation(header.Method(), e.Target.Path) {
+		return fmt.Errorf("the start line is %.20q %.200q; expected GET, HEAD, PUT or DELETE and the target of a key",
+			header.Method(), header.RequestURI())
 	}
-	e.parsedByteCount += len(frame.Header)
+	if !header.IsGet() {
+		header.SetContentLength(len(frame.Body))
+	}
+	return nil
+}
+
+// parseFrameHeader takes the header of a batched or streamed request. It returns the Content-Length, or ChunkedLength.
+func (e *Exchange) parseFrameHeader(text []byte) (length int, err error) {
+	e.takeMessages()
+	header := &e.Request.Header
+	startLine, fields, _ := bytes.Cut(text, lineEnd)
+	method, target, _ := bytes.Cut(startLine, []byte(" "))
+	e.isHead = string(method) == fasthttp.MethodHead
+	if e.Target, err = parseTarget(nil, target); err != nil {
+		return 0, err
+	}
+	if len(method) == 0 || !bytes.HasPrefix(target, []byte("/")) || bytes.IndexByte(target, ' ') >= 0 {
+		return 0, fmt.Errorf("the start line is %.200q; expected a method, a space and a path", startLine)
+	}
+	e.parsedByteCount += len(text)
 	header.SetMethodBytes(method)
 	header.SetRequestURIBytes(target)
-	counter := fieldCounter{isActive: true, isPastStartLine: true}
+	counter, length := fieldCounter{isActive: true, isPastStartLine: true}, ChunkedLength
 	for line := range bytes.SplitSeq(fields, lineEnd) {
 		if len(line) == 0 {
 			continue
 		}
 		name, value, isField := bytes.Cut(line, []byte(":"))
 		if !isField || len(name) == 0 || bytes.ContainsAny(name, " \t") || hasControl(line) {
-			return fmt.Errorf("the header field %.30q is malformed", name)
+			return 0, fmt.Errorf("the header field %.30q is malformed", name)
 		}
 		if err := cmp.Or(counter.countFields(line), counter.countFields(lineEnd)); err != nil {
-			return err
+			return 0, err
 		}
-		header.AddBytesKV(name, bytes.Trim(value, " \t"))
+		value = bytes.Trim(value, " \t")
+		if len(name) != len(fasthttp.HeaderContentLength) || !bytes.EqualFold(name, []byte(fasthttp.HeaderContentLength)) {
+			header.AddBytesKV(name, value)
+			continue
+		}
+		declared, err := fasthttp.ParseUint(value)
+		if err != nil || length != ChunkedLength {
+			return 0, fmt.Errorf("Content-Length is %.30q; expected one number", value)
+		}
+		length = declared
 	}
-	if len(frame.Body) > 0 || len(fields) > 0 {
-		header.SetContentLength(len(frame.Body))
-	}
-	return nil
+	return length, nil
 }
 
 // getResponseFrame is writeResponse for an operation of a batch. The result is valid until finish.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/gateway/streamserver"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/socket"
 )
@@ -44,6 +45,7 @@ type Server struct {
 	listener net.Listener
 	logger   *slog.Logger
 	poller   *socket.Poller
+	streams  *streamserver.Server
 	stopped  chan struct{} // no more connections are accepted
 
 	isDraining atomic.Bool
@@ -55,6 +57,7 @@ type Server struct {
 func Start(loop *eventloop.Loop, listener net.Listener, tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
 	s := &Server{loop: loop, handler: handler, listener: listener, logger: logger, stopped: make(chan struct{})}
 	go socket.GrowDescriptorTable(maxConnections)
+	s.streams = streamserver.New(loop, s.serveStreamed)
 	s.poller = socket.NewPoller(loop, tlsConfig, s.serveConnection)
 	go s.acceptConnections()
 	go s.closeIdleConnections()
@@ -121,6 +124,10 @@ func (s *Server) serveRequests(exchange *Exchange) {
 
 // finishRequest sends the response. Unless another request has begun, it then leaves the connection.
 func (s *Server) finishRequest(exchange *Exchange, headerErr error) (hasNextRequest bool) {
+	if exchange.isUpgrade {
+		s.serveStream(exchange)
+		return false
+	}
 	isReusable := s.sendResponse(exchange, headerErr)
 	if exchange.finish(); !isReusable || exchange.input.countBuffered() == 0 {
 		leaveConnection(exchange, isReusable)

@@ -36,14 +36,17 @@ func (e *Exchange) callHandler(headerErr error) (hasResponse bool) {
 func (e *Exchange) runContinuation(task *eventloop.Task) {
 	continuation := e.continuation
 	e.Task, e.continuation = task, nil
-	if !e.IsBatched() {
+	if !e.IsBatched() && e.streamed == nil {
 		e.input.connection.Task = task
 	}
 	e.takeMessages()
 	e.fields = append(e.fields, e.suspendedFields...)
-	if continuation.FinishRequest(e); e.IsBatched() {
+	switch continuation.FinishRequest(e); {
+	case e.streamed != nil:
+		e.finishStreamed()
+	case e.IsBatched():
 		e.batch.completeOperation(e)
-	} else if e.server.finishRequest(e, nil) {
+	case e.server.finishRequest(e, nil):
 		e.server.serveRequests(e)
 	}
 }

@@ -36,7 +36,8 @@ type PolledConn struct {
 	descriptor   int
 	state        atomic.Int32
 	idleDeadline time.Time
-	stream       stream
+	stream       stream // of the writes
+	inputStream  stream
 	age          inputAge
 	readCount    int // since the release
 	// file is a duplicate that the Go runtime watches, from the owner's first wait until the release.
@@ -53,6 +54,7 @@ type PolledConn struct {
 	hasDescriptors bool
 	hasHangupEvent atomic.Bool
 	hangupWaiter   atomic.Pointer[eventloop.Task]
+	splitReader    *eventloop.Task // of a SplitConn; changed under the Poller's mutex
 }
 
 // IsDisconnected reports whether the peer has reset the connection. If it has not, doing so wakes Task.
@@ -84,10 +86,15 @@ func (c *PolledConn) TryRead(destination []byte) (int, error) {
 }
 
 func (c *PolledConn) tryReadSocket(destination []byte) (int, error) {
+	isSplit := c.splitReader != nil
+	if isSplit {
+		c.state.Store(stateOwned)
+	}
 	since := c.age.beginRead(c.poller.loop.GetPolledAt())
-	count, err := c.stream.transferOnce(syscall.SYS_RECVFROM, c.descriptor, destination)
+	count, err := c.inputStream.transferOnce(syscall.SYS_RECVFROM, c.descriptor, destination)
 	c.age.finishRead(since, count, len(destination), c.descriptor)
-	if count == len(destination) {
+	// A hangup behind the input gives no further event.
+	if count == len(destination) || isSplit && count > 0 && c.hasHangupEvent.Load() {
 		c.state.Store(stateMayHaveInput)
 	}
 	return count, ignoreWouldBlock(err)
@@ -194,7 +201,7 @@ func (c *PolledConn) closeFile() {
 // Release returns the connection to its Poller, to be closed if it sends nothing before idleDeadline.
 func (c *PolledConn) Release(idleDeadline time.Time) {
 	c.closeFile()
-	c.idleDeadline, c.stream, c.age.maxWait, c.readCount = idleDeadline, stream{}, 0, 0
+	c.idleDeadline, c.stream, c.inputStream, c.age.maxWait, c.readCount = idleDeadline, stream{}, stream{}, 0, 0
 	events := uint32(inputEvents)
 	if c.secure != nil && c.secure.mayHaveInput {
 		events |= unix.EPOLLOUT // gives an event at once, and the next release stops watching for it

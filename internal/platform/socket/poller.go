@@ -123,6 +123,8 @@ func (c *PolledConn) HandleEvents(events uint32) {
 		}
 		c.ReadyAt = time.Now()
 		p.loop.Go(c.serve)
+	} else if c.splitReader != nil {
+		c.splitReader.Wake()
 	}
 }
 

@@ -82,7 +82,8 @@ type transport struct {
 	mode       ioMode
 	deadline   time.Time
 	slot       handshakeSlot
-	unsent     []byte // the rest of a record whose write has timed out
+	unsent     []byte     // the rest of a record whose write has timed out
+	split      *SplitConn // unless nil, takes all output
 }
 
 func (t *transport) Read(destination []byte) (count int, err error) {
@@ -107,6 +108,9 @@ func (t *transport) Read(destination []byte) (count int, err error) {
 
 // Write fails if the socket is full and mode forbids waiting. Only alerts and key updates are written in such a mode.
 func (t *transport) Write(data []byte) (int, error) {
+	if t.split != nil {
+		return t.split.addRecords(data)
+	}
 	if t.mode == waitThenBuffer {
 		return t.writeOrBuffer(data)
 	}

@@ -33,7 +33,7 @@ func parseFlags() settings {
 	s := settings{options: history.GetDefaultOptions()}
 	flag.StringVar(&s.endpoints, "endpoints", "", "comma-separated gateway URLs")
 	flag.StringVar(&s.adminToken, "admin-token", "", "admin token (default $CERTKV_ADMIN_TOKEN)")
-	flag.StringVar(&s.protocol, "protocol", "native", "tenant API to use: native, batch or workers")
+	flag.StringVar(&s.protocol, "protocol", "native", "tenant API to use: native, batch, stream or workers")
 	flag.StringVar(&s.outputPath, "output", "", "file that receives the history as gzip-compressed JSON lines")
 	flag.StringVar(&s.inputPath, "input", "", "check this saved history and send no request")
 	flag.DurationVar(&s.duration, "duration", time.Minute, "duration of the load; SIGINT ends it early")
@@ -79,14 +79,16 @@ func obtainHistory(s settings) (*history.History, error) {
 	if s.inputPath != "" {
 		return history.Load(s.inputPath)
 	}
-	driver := map[string]history.Driver{"native": history.NativeDriver{}, "batch": history.BatchDriver{}, "workers": history.WorkersDriver{}}[s.protocol]
+	driver := map[string]history.Driver{
+		"native": history.NativeDriver{}, "batch": history.BatchDriver{}, "stream": history.StreamDriver{}, "workers": history.WorkersDriver{},
+	}[s.protocol]
 	switch {
 	case driver == nil:
-		return nil, fmt.Errorf("-protocol is %q, expected native, batch or workers", s.protocol)
+		return nil, fmt.Errorf("-protocol is %q, expected native, batch, stream or workers", s.protocol)
 	case s.endpoints == "" || s.adminToken == "":
 		return nil, errors.New("-endpoints and -admin-token are required")
 	case s.backup.repository != "" && !driver.HasVersions():
-		return nil, fmt.Errorf("-protocol is %q, expected native or batch with -backup-repository", s.protocol)
+		return nil, fmt.Errorf("-protocol is %q, expected native, batch or stream with -backup-repository", s.protocol)
 	case s.tenantCount < 1 || s.tasksPerSecond < 1:
 		return nil, fmt.Errorf("-tenants is %d and -rate is %d, expected at least 1 each", s.tenantCount, s.tasksPerSecond)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/corvane/certkv/test/testcluster"
 )
 
-// sendBursts fills batches with operations that race on their keys. The workload alone rarely sends two at once.
+// sendBursts fills batches and streams with operations that race on their keys. The workload alone rarely sends two at once.
 func (s *scenario) sendBursts() {
 	endpoints, tenant := s.listEndpoints(nil), s.recorder.GetTenants()[0]
 	kinds := []history.Kind{history.KindPut, history.KindGet, history.KindDelete, history.KindPut}
@@ -30,8 +30,16 @@ func (s *scenario) sendBursts() {
 }
 
 func TestBatchedOperationsKeepTheirGuarantees(t *testing.T) {
+	runMultiplexedScenario(t, history.BatchDriver{})
+}
+
+func TestStreamedOperationsKeepTheirGuarantees(t *testing.T) {
+	runMultiplexedScenario(t, history.StreamDriver{})
+}
+
+func runMultiplexedScenario(t *testing.T, driver history.Driver) {
 	testcluster.RequireFullSuite(t)
-	runScenarioWithDriver(t, history.BatchDriver{}, func(s *scenario) {
+	runScenarioWithDriver(t, driver, func(s *scenario) {
 		s.RequirePartitions()
 		s.options.MaxReplyTime = 0 // Gateways are paused too.
 		s.startLoad()

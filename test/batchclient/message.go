@@ -1,29 +1,20 @@
-package batch
+package batchclient
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/corvane/certkv/internal/encoding/batch"
+	"github.com/corvane/certkv/internal/encoding/stream"
 )
 
 // sharedHeaders are those of a batch that apply to all of its operations.
 var sharedHeaders = [...]string{"Authorization", "X-Tenant-Id"}
-
-// IsOperation reports whether a batch can carry a request with this method and path.
-func IsOperation[T string | []byte](method, path T) bool {
-	const keyPathPrefix = "/v1/keys/"
-	switch string(method) {
-	case http.MethodGet, http.MethodHead, http.MethodPut, http.MethodDelete:
-		return string(path) == "/v1/key" || string(path[:min(len(path), len(keyPathPrefix))]) == keyPathPrefix
-	}
-	return false
-}
 
 // destination is what the requests of one batch have in common.
 type destination struct {
@@ -36,7 +27,7 @@ func findDestination(request *http.Request) (found destination, ok bool) {
 	path := request.URL.EscapedPath()
 	start := strings.LastIndex(path, "/v1/key")
 	hasUnknownLength := request.ContentLength <= 0 && request.Body != nil && request.Body != http.NoBody
-	if start < 0 || !IsOperation(request.Method, path[start:]) || hasUnknownLength || request.ContentLength > MaxValueBytes {
+	if start < 0 || !batch.IsOperation(request.Method, path[start:]) || hasUnknownLength || request.ContentLength > batch.MaxValueBytes {
 		return found, false
 	}
 	found = destination{scheme: request.URL.Scheme, host: request.URL.Host, basePath: path[:start]}
@@ -60,7 +51,7 @@ func encodeHeader(request *http.Request, basePath string) (header []byte, ok boo
 			header = appendStrings(header, name, ": ", value, "\r\n")
 		}
 	}
-	return header, len(header) <= MaxHeaderBytes
+	return header, len(header) <= batch.MaxHeaderBytes
 }
 
 func appendStrings(destination []byte, texts ...string) []byte {
@@ -71,22 +62,12 @@ func appendStrings(destination []byte, texts ...string) []byte {
 }
 
 // DecodeResponse returns the response in frame.
-func DecodeResponse(frame Frame) (*http.Response, error) {
-	statusLine, fields, _ := strings.Cut(string(frame.Header), "\r\n")
-	statusText, _, _ := strings.Cut(strings.TrimPrefix(statusLine, "HTTP/1.1 "), " ")
-	status, err := strconv.Atoi(statusText)
-	if err != nil {
-		return nil, fmt.Errorf("frame %d starts with %.100q; expected a status line", frame.ID, statusLine)
+func DecodeResponse(frame batch.Frame) (*http.Response, error) {
+	response, err := stream.DecodeResponse(frame.Header, io.NopCloser(bytes.NewReader(frame.Body)))
+	if err == nil {
+		response.ContentLength = int64(len(frame.Body))
 	}
-	lineCount := strings.Count(fields, "\n")
-	header, values := make(http.Header, lineCount), make([]string, 0, lineCount)
-	for line := range strings.SplitSeq(fields, "\r\n") {
-		if name, value, isField := strings.Cut(line, ": "); isField {
-			values = append(values, value)
-			header[http.CanonicalHeaderKey(name)] = slices.Clip(values[len(values)-1:])
-		}
-	}
-	return newResponse(status, header, frame.Body), nil
+	return response, err
 }
 
 func newResponse(status int, header http.Header, content []byte) *http.Response {

@@ -1,4 +1,5 @@
-package batch
+// Package batchclient coalesces concurrent requests on POST /v1/batch, as the TypeScript client does, for the Go tests.
+package batchclient
 
 import (
 	"bytes"
@@ -9,6 +10,8 @@ import (
 	"net/http/httptrace"
 	"sync"
 	"time"
+
+	"github.com/corvane/certkv/internal/encoding/batch"
 )
 
 // maxQueueDelay bounds how long slow requests in flight delay the next batch.
@@ -49,7 +52,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !ok {
 		return t.base.RoundTrip(request)
 	}
-	c := &call{ctx: request.Context(), frame: Frame{Header: header}, results: make(chan result, 1)}
+	c := &call{ctx: request.Context(), frame: batch.Frame{Header: header}, results: make(chan result, 1)}
 	if request.ContentLength > 0 {
 		c.frame.Body = make([]byte, request.ContentLength)
 		_, err := io.ReadFull(request.Body, c.frame.Body)
@@ -92,7 +95,7 @@ func (t *Transport) enqueueCall(target destination, c *call) *outgoing {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	q, size := t.getQueueLocked(target), c.frame.GetSize()
-	if q.unsent != nil && q.unsent.byteCount+size > MaxRequestBytes {
+	if q.unsent != nil && q.unsent.byteCount+size > batch.MaxRequestBytes {
 		t.flushLocked(q)
 	}
 	if q.unsent == nil {
@@ -105,7 +108,7 @@ func (t *Transport) enqueueCall(target destination, c *call) *outgoing {
 	joined := q.unsent
 	joined.calls, joined.byteCount = append(joined.calls, c), joined.byteCount+size
 	joined.referenceCount.Add(1)
-	if len(joined.calls) == MaxOperations || q.inFlightCount < t.directLimit {
+	if len(joined.calls) == batch.MaxOperations || q.inFlightCount < t.directLimit {
 		t.flushLocked(q)
 	}
 	return joined

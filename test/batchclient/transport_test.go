@@ -1,4 +1,4 @@
-package batch_test
+package batchclient_test
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/encoding/batch"
+	"github.com/corvane/certkv/test/batchclient"
 )
 
 // fakeGateway lets the test answer each request.
@@ -59,7 +60,7 @@ func startPut(ctx context.Context, transport http.RoundTripper, value string) <-
 func TestLoneCallsAndLargeValuesAreSentAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := make(fakeGateway, 3)
-		transport := batch.NewTransport(gateway, 1)
+		transport := batchclient.NewTransport(gateway, 1)
 		for _, value := range []string{"lone", "queued", strings.Repeat("x", batch.MaxValueBytes+1)} {
 			startPut(t.Context(), transport, value)
 		}
@@ -73,7 +74,7 @@ func TestLoneCallsAndLargeValuesAreSentAtOnce(t *testing.T) {
 func TestCallsOfABatchEndIndependently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := make(fakeGateway, 1)
-		transport := batch.NewTransport(gateway, 0)
+		transport := batchclient.NewTransport(gateway, 0)
 		ctx, cancel := context.WithCancel(t.Context())
 		truncated, canceled, answered := startPut(t.Context(), transport, "a"), startPut(ctx, transport, "b"), startPut(t.Context(), transport, "c")
 		reader, writer := io.Pipe()
@@ -94,7 +95,7 @@ func TestCallsOfABatchEndIndependently(t *testing.T) {
 func TestOnlyARefusedBatchIsRepeatedAsSingleRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := make(fakeGateway, 1)
-		transport := batch.NewTransport(gateway, 0)
+		transport := batchclient.NewTransport(gateway, 0)
 		results := startPut(t.Context(), transport, "value")
 		(<-gateway).sendResponse(502, http.NoBody)
 		require.Equal(t, callResult{502, 1}, <-results)

@@ -1,4 +1,4 @@
-package batch
+package batchclient
 
 import (
 	"bytes"
@@ -10,6 +10,8 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane/certkv/internal/encoding/batch"
 )
 
 // endTimeout bounds the wait for the end of a response after its last frame, which only keeps the connection reusable.
@@ -19,7 +21,7 @@ var errNotBatched = errors.New("the operation had no effect, and needs a request
 
 type call struct {
 	ctx     context.Context
-	frame   Frame
+	frame   batch.Frame
 	results chan result // gets at most one
 }
 
@@ -40,8 +42,6 @@ type outgoing struct {
 	referenceCount  atomic.Int32
 	hasCanceledCall atomic.Bool
 	connectionCount atomic.Int32
-	// progressReportedAt belongs to sendCalls.
-	progressReportedAt time.Time
 }
 
 func newOutgoing(flushTimer *time.Timer) *outgoing {
@@ -97,7 +97,7 @@ func (o *outgoing) encodeCalls() (content []byte, frameCount int) {
 			o.calls[index] = nil
 			continue
 		}
-		content = AppendFrame(content, Frame{uint16(index), c.frame.Header, c.frame.Body})
+		content = batch.AppendFrame(content, batch.Frame{ID: uint16(index), Header: c.frame.Header, Body: c.frame.Body})
 		frameCount++
 	}
 	return content, frameCount
@@ -108,11 +108,11 @@ func (o *outgoing) exchangeFrames(base http.RoundTripper, target destination) er
 	if frameCount == 0 {
 		return nil
 	}
-	request, err := http.NewRequestWithContext(o.ctx, http.MethodPost, target.scheme+"://"+target.host+target.basePath+Path, bytes.NewReader(content))
+	request, err := http.NewRequestWithContext(o.ctx, http.MethodPost, target.scheme+"://"+target.host+target.basePath+batch.Path, bytes.NewReader(content))
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Content-Type", ContentType)
+	request.Header.Set("Content-Type", batch.ContentType)
 	for index, value := range target.sharedValues {
 		if value != "" {
 			request.Header.Set(sharedHeaders[index], value)
@@ -125,11 +125,11 @@ func (o *outgoing) exchangeFrames(base http.RoundTripper, target destination) er
 	defer response.Body.Close()
 	switch status := response.StatusCode; {
 	case status < http.StatusMultipleChoices:
-		return o.readResults(NewProgressReader(response.Body, o.reportProgress), frameCount)
+		return o.readResults(response.Body, frameCount)
 	case status < http.StatusInternalServerError: // A proxy may refuse the route or the size.
 		return errNotBatched
 	}
-	failure, err := io.ReadAll(io.LimitReader(response.Body, MaxValueBytes))
+	failure, err := io.ReadAll(io.LimitReader(response.Body, batch.MaxValueBytes))
 	if err == nil {
 		o.answerRemaining(func() result {
 			return result{response: newResponse(response.StatusCode, response.Header.Clone(), failure)} //nolint:bodyclose // The caller closes it.
@@ -140,7 +140,7 @@ func (o *outgoing) exchangeFrames(base http.RoundTripper, target destination) er
 
 func (o *outgoing) readResults(source io.Reader, frameCount int) error {
 	for index := range frameCount {
-		frame, err := ReadFrame(source)
+		frame, err := batch.ReadFrame(source)
 		if err != nil {
 			return fmt.Errorf("read result %d of a batch of %d: %w", index+1, frameCount, err)
 		}

@@ -1,0 +1,105 @@
+package httpserver
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/corvane/certkv/internal/encoding/stream"
+	"github.com/corvane/certkv/internal/gateway/streamserver"
+	"github.com/corvane/certkv/internal/platform/eventloop"
+)
+
+const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + stream.Protocol + "\r\nX-Certkv: 1\r\n\r\n"
+
+// SetStream makes the server turn the connection into a stream, and pass each of its requests to the Handler.
+// tenantID is that of the token which has opened it, or 0.
+func (e *Exchange) SetStream(tenantID uint64) error {
+	header := &e.Request.Header
+	protocol, connection := header.Peek(fasthttp.HeaderUpgrade), string(header.Peek(fasthttp.HeaderConnection))
+	switch {
+	case !e.isHTTP11 || !bytes.EqualFold(protocol, []byte(stream.Protocol)) ||
+		!httpguts.HeaderValuesContainsToken([]string{connection}, "Upgrade"):
+		return fmt.Errorf("the header Upgrade is %.100q and Connection is %.100q; expected %s and Upgrade, in HTTP/1.1",
+			protocol, connection, stream.Protocol)
+	case e.body.length != 0 || e.input.countBuffered() > 0:
+		return errors.New("input follows the request's header; expected none before the status 101")
+	}
+	e.SetTenantID(tenantID)
+	e.isUpgrade, e.streamTenantID = true, tenantID
+	return nil
+}
+
+// serveStream returns once the connection is closed.
+func (s *Server) serveStream(exchange *Exchange) {
+	connection, tenantID := exchange.input.connection, exchange.streamTenantID
+	exchange.finish()
+	exchange.recycle()
+	if _, err := connection.Write([]byte(upgradeResponse)); err != nil {
+		connection.Close()
+		return
+	}
+	s.streams.Serve(connection, tenantID)
+}
+
+// serveStreamed implements streamserver.Handler.
+func (s *Server) serveStreamed(task *eventloop.Task, request *streamserver.Request) {
+	exchange := s.takeExchange(task, nil, request.StartedAt)
+	exchange.streamed = request
+	if exchange.callHandler(exchange.readStreamedHeader(request.Frame)) {
+		exchange.finishStreamed()
+	}
+}
+
+func (e *Exchange) readStreamedHeader(frame stream.Frame) error {
+	length, err := e.parseFrameHeader(frame.Header)
+	e.body = bodyReader{exchange: e, length: length, frameBody: frame.Body}
+	if frame.IsLast {
+		e.body.length, e.body.err = len(frame.Body), io.EOF
+	}
+	switch {
+	case err != nil:
+		return err
+	case !stream.IsOperation(e.Target.Path):
+		return fmt.Errorf("the path is %.200q; expected a tenant's route of the native API", e.Target.Path)
+	case length != ChunkedLength && (length < len(frame.Body) || frame.IsLast && length > len(frame.Body)):
+		return fmt.Errorf("Content-Length is %d, but the frame has a body of %d bytes", length, len(frame.Body))
+	case e.body.length != 0:
+		e.Request.Header.SetContentLength(e.body.length)
+	}
+	return nil
+}
+
+func (r *bodyReader) readStreamed(destination []byte) (int, error) {
+	e := r.exchange
+	count, err := e.streamed.ReadBody(e.Task, destination, e.input.deadline)
+	if total := r.byteCount + count; r.length != ChunkedLength && (total > r.length || err == io.EOF && total < r.length) {
+		return 0, fmt.Errorf("the frames have %d bytes, but Content-Length is %d", total, r.length)
+	}
+	return count, err
+}
+
+// finishStreamed is finishRequest for a request of a stream.
+func (e *Exchange) finishStreamed() {
+	request := e.streamed
+	if e.ShouldReconnect {
+		request.DrainStream()
+	}
+	e.separateLargeBody()
+	body := e.prepareInlineBody()
+	header := e.encodeResponseHeader(true)
+	// A failed write leaves the response incomplete, which Close reports to the client.
+	if e.isBodySeparate() && !e.IsHead() {
+		_ = e.sendSeparateBody(request.StartResponse(e.Task, header, e.Response.Header.ContentLength()))
+		request.Close()
+	} else if !request.TryFinish(header, body) {
+		_, _ = request.StartResponse(e.Task, header, len(body)).Write(body)
+		request.Close()
+	}
+	e.finish()
+	e.recycle()
+}

@@ -1,0 +1,81 @@
+// Package streamserver is the gateway's end of a stream. It has the frames, the credits and the memory of the requests,
+// and knows nothing of their meaning. docs/streams.md defines the protocol.
+package streamserver
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/fairshare"
+	"github.com/corvane/certkv/internal/platform/socket"
+)
+
+const (
+	// requestCredit is the number of requests that one stream may have open.
+	requestCredit = 4096
+
+	// All streams share these amounts of memory. A request that finds none is refused, and a body gets a narrow window.
+	requestMemoryBytes = 256 << 20
+	windowMemoryBytes  = 128 << 20
+	// requestOverheadBytes stands for the stack and the state of a request, and covers a short response.
+	requestOverheadBytes = 8 << 10
+	wideWindowBytes      = 2 << 20
+	narrowWindowBytes    = 16 << 10
+)
+
+// Handler answers a request and closes it, in the given task or a later one.
+type Handler func(*eventloop.Task, *Request)
+
+// Server has the streams of one listener. It is safe for concurrent use.
+type Server struct {
+	loop                        *eventloop.Loop
+	handler                     Handler
+	requestMemory, windowMemory *fairshare.Pool
+
+	mutex      sync.Mutex
+	sessions   map[*session]struct{}
+	isDraining bool
+}
+
+// New returns a server without streams.
+func New(loop *eventloop.Loop, handler Handler) *Server {
+	return &Server{
+		loop: loop, handler: handler, sessions: map[*session]struct{}{},
+		requestMemory: fairshare.NewPool(requestMemoryBytes), windowMemory: fairshare.NewPool(windowMemoryBytes),
+	}
+}
+
+// Serve runs in the task that owns an upgraded connection, and closes it once the stream and all its requests have ended.
+// The streams of one tenantID have one share of the memory. If that is 0, the stream has a share of its own.
+func (s *Server) Serve(connection *socket.PolledConn, tenantID uint64) {
+	if tenantID == 0 {
+		tenantID = rand.Uint64()
+	}
+	opened := newSession(s, connection, tenantID)
+	s.mutex.Lock()
+	if s.sessions[opened] = struct{}{}; s.isDraining {
+		opened.startDrain()
+	}
+	s.mutex.Unlock()
+	opened.run()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sessions, opened)
+}
+
+// Drain asks the clients of all streams, also of later ones, to leave.
+func (s *Server) Drain() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isDraining = true
+	for open := range s.sessions {
+		open.startDrain()
+	}
+}
+
+func (s *Server) isStopping() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isDraining
+}
