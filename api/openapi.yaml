@@ -312,6 +312,22 @@ paths:
               schema: {type: string, format: binary}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/stream:
+    get:
+      operationId: openStream
+      summary: Turn the connection into a duplex stream for the requests of any tenants
+      description: >-
+        The token only opens the stream. Each request on it has a token of its own, and is any other operation with the tag tenant,
+        except a batch. docs/streams.md defines the frames.
+      tags: [tenant]
+      parameters:
+        - {name: Connection, in: header, required: true, schema: {type: string, example: Upgrade}}
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [certkv-stream/1]}}
+      responses:
+        "101":
+          description: Frames follow in both directions.
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/usage:
     parameters:
       - $ref: "#/components/parameters/TenantID"

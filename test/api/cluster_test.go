@@ -97,6 +97,9 @@ func fetchResponse(request *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
+	if received.StatusCode == http.StatusSwitchingProtocols { // Its body does not end.
+		return response{received.StatusCode, received.Header, nil}, received.Body.Close()
+	}
 	content, err := io.ReadAll(received.Body)
 	return response{received.StatusCode, received.Header, content}, cmp.Or(err, received.Body.Close())
 }

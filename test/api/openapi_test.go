@@ -102,6 +102,7 @@ func (c *specificationChecker) checkKeys(token string) {
 	c.check(200, token, "GET", "/v1/keys?prefix=absent", "")
 	openapi3filter.RegisterBodyDecoder(batch.ContentType, openapi3filter.FileBodyDecoder)
 	c.check(200, token, "POST", batch.Path, encodeFrames("GET /v1/keys/a"), "Content-Type", batch.ContentType)
+	c.check(101, token, "GET", "/v1/stream", "", "Connection", "Upgrade", "Upgrade", "certkv-stream/1")
 	c.check(200, token, "GET", "/v1/keys?delimiter=.", "")
 	c.check(200, token, "DELETE", "/v1/keys?prefix=absent", "")
 	c.check(200, token, "POST", "/v1/keys", `{"delete": [{"key": "absent", "version": "1"}]}`, "Content-Type", "application/json")

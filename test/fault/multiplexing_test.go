@@ -3,8 +3,11 @@ package fault
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/test/history"
@@ -30,14 +33,19 @@ func (s *scenario) sendBursts() {
 }
 
 func TestBatchedOperationsKeepTheirGuarantees(t *testing.T) {
-	runMultiplexedScenario(t, history.BatchDriver{})
+	runMultiplexedScenario(t, history.BatchDriver{}, func(*scenario) {})
 }
 
 func TestStreamedOperationsKeepTheirGuarantees(t *testing.T) {
-	runMultiplexedScenario(t, history.StreamDriver{})
+	var streamedCount atomic.Int64
+	runMultiplexedScenario(t, history.StreamDriver{StreamedCount: &streamedCount}, func(s *scenario) {
+		operationCount := len(s.recorder.GetHistory().Operations)
+		t.Logf("streams answered %d attempts of %d operations", streamedCount.Load(), operationCount)
+		require.Greater(t, int(streamedCount.Load()), operationCount/2)
+	})
 }
 
-func runMultiplexedScenario(t *testing.T, driver history.Driver) {
+func runMultiplexedScenario(t *testing.T, driver history.Driver, checkUse func(*scenario)) {
 	testcluster.RequireFullSuite(t)
 	runScenarioWithDriver(t, driver, func(s *scenario) {
 		s.RequirePartitions()
@@ -51,5 +59,6 @@ func runMultiplexedScenario(t *testing.T, driver history.Driver) {
 			s.injectTransientFaults()
 		}
 		s.waitForRecovery()
+		checkUse(s)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/corvane/certkv/internal/encoding/stream"
 	"github.com/corvane/certkv/test/batchclient"
@@ -13,29 +14,30 @@ import (
 type BatchDriver struct{ NativeDriver }
 
 // StreamDriver is NativeDriver with all tenants' requests sent over one stream to each gateway.
-type StreamDriver struct{ NativeDriver }
+type StreamDriver struct {
+	NativeDriver
+	// StreamedCount, unless nil, counts the responses of streams. Where a gateway opens none, the driver uses HTTP.
+	StreamedCount *atomic.Int64
+}
 
 // selectHTTPClient returns the client for the requests of driver.
 func selectHTTPClient(driver Driver, base *http.Client) *http.Client {
-	switch driver.(type) {
+	switch driver := driver.(type) {
 	case BatchDriver:
 		return &http.Client{Transport: batchclient.NewTransport(base.Transport, 0), CheckRedirect: base.CheckRedirect}
 	case StreamDriver:
-		return &http.Client{Transport: NewStreamTransport(base.Transport), CheckRedirect: base.CheckRedirect}
+		return &http.Client{Transport: streamTransport{stream.NewTransport(base.Transport, 0), driver.StreamedCount}, CheckRedirect: base.CheckRedirect}
 	}
 	return base
 }
 
-// StreamTransport is an http.RoundTripper that sends each request over a stream, if it gets one.
-type StreamTransport struct{ *stream.Transport }
-
-// NewStreamTransport opens its streams through base.
-func NewStreamTransport(base http.RoundTripper) StreamTransport {
-	return StreamTransport{stream.NewTransport(base, 0)}
+type streamTransport struct {
+	*stream.Transport
+	streamedCount *atomic.Int64
 }
 
 // RoundTrip implements http.RoundTripper.
-func (t StreamTransport) RoundTrip(request *http.Request) (_ *http.Response, err error) {
+func (t streamTransport) RoundTrip(request *http.Request) (_ *http.Response, err error) {
 	exchange := stream.Exchange{BaseURL: request.URL.Scheme + "://" + request.URL.Host, Target: request.URL.RequestURI()}
 	if request.Body != nil && request.Body != http.NoBody {
 		defer request.Body.Close()
@@ -45,5 +47,9 @@ func (t StreamTransport) RoundTrip(request *http.Request) (_ *http.Response, err
 		request = request.WithContext(request.Context())
 		request.Body = io.NopCloser(bytes.NewReader(exchange.Body))
 	}
-	return t.Send(request, exchange)
+	response, err := t.Send(request, exchange)
+	if err == nil && response.Proto == stream.Protocol && t.streamedCount != nil {
+		t.streamedCount.Add(1)
+	}
+	return response, err
 }

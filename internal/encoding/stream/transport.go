@@ -150,7 +150,7 @@ func DecodeResponse(text []byte, body io.ReadCloser) (*http.Response, error) {
 		}
 	}
 	length, _ := strconv.ParseInt(header.Get("Content-Length"), 10, 64) // A response without it has no body.
-	return &http.Response{StatusCode: status, Header: header, ContentLength: length, Body: body}, nil
+	return &http.Response{StatusCode: status, Proto: Protocol, Header: header, ContentLength: length, Body: body}, nil
 }
 
 func newOverloadResponse(cause error) *http.Response {

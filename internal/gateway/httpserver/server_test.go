@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/encoding/stream"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/socket"
 )
@@ -75,6 +77,10 @@ func newTestServerWithTLS(t *testing.T, tlsConfig *tls.Config) *testServer {
 }
 
 func (s *testServer) ServeRequest(exchange *Exchange) {
+	if string(exchange.Target.Path) == stream.Path {
+		assert.NoError(s.t, exchange.SetStream(0))
+		return
+	}
 	s.handledCount.Add(1)
 	source, _ := exchange.GetBody()
 	content, err := io.ReadAll(bufio.NewReaderSize(source, 64<<10)) // A gateway reads as much at once.
@@ -82,7 +88,7 @@ func (s *testServer) ServeRequest(exchange *Exchange) {
 		s.ServeError(exchange, err)
 		return
 	}
-	key := exchange.Target.Path[1:]
+	key := bytes.TrimPrefix(exchange.Target.Path[1:], []byte("v1/"))
 	if string(key) == largeKey {
 		content = make([]byte, largePadding)
 	}

@@ -1,0 +1,214 @@
+package stream_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/encoding/stream"
+	"github.com/corvane/certkv/internal/encoding/stream/streamtest"
+)
+
+// fakeGateway lets the test answer each frame of a client, in virtual time.
+type fakeGateway struct {
+	*streamtest.Peer
+	t        *testing.T
+	conn     *stream.Conn
+	received chan stream.Frame // closed with the stream
+}
+
+func runWithGateway(t *testing.T, requestCredit int, test func(*testing.T, *fakeGateway)) {
+	synctest.Test(t, func(t *testing.T) {
+		local, remote := net.Pipe()
+		defer remote.Close()
+		g := &fakeGateway{Peer: streamtest.NewPeer(remote), t: t, received: make(chan stream.Frame, 1000)}
+		go func() {
+			defer close(g.received)
+			_ = g.WriteFrames(streamtest.NewCredit(0, requestCredit))
+			for frame, err := g.ReadFrame(); err == nil; frame, err = g.ReadFrame() {
+				g.received <- frame
+			}
+		}()
+		var err error
+		g.conn, err = stream.NewConn(local)
+		require.NoError(t, err)
+		test(t, g)
+	})
+}
+
+func (g *fakeGateway) start(request stream.Request) (*stream.Call, error) {
+	call := new(stream.Call)
+	return call, g.conn.Start(g.t.Context(), call, request)
+}
+
+func (g *fakeGateway) startGet() (*stream.Call, uint32) {
+	call, err := g.start(stream.Request{Header: []byte("GET /v1/keys/a\r\n")})
+	require.NoError(g.t, err)
+	return call, (<-g.received).ID
+}
+
+func (g *fakeGateway) send(frames ...stream.Frame) {
+	require.NoError(g.t, g.WriteFrames(frames...))
+	synctest.Wait()
+}
+
+func newResponse(id uint32, isLast bool) stream.Frame {
+	return stream.Frame{Type: stream.TypeMessage, ID: id, IsLast: isLast, Header: []byte("header"), Body: []byte("body")}
+}
+
+func TestFloodingTenantLeavesCreditForOthers(t *testing.T) {
+	runWithGateway(t, 100, func(t *testing.T, g *fakeGateway) {
+		countStarts := func(tenant string) (count int) {
+			for ; ; count++ {
+				if _, err := g.start(stream.Request{Tenant: tenant}); err != nil {
+					require.ErrorIs(t, err, stream.ErrNoCredit)
+					return count
+				}
+			}
+		}
+		require.Equal(t, []int{50, 25, 0}, []int{countStarts("flood"), countStarts("other"), countStarts("flood")})
+		synctest.Wait()
+		require.Len(t, g.received, 75)
+		g.send(streamtest.NewCredit(0, 27))
+		require.Equal(t, 1, countStarts("flood"))
+	})
+}
+
+func TestUploadSendsOnlyWhatItsCreditPermits(t *testing.T) {
+	runWithGateway(t, 10, func(t *testing.T, g *fakeGateway) {
+		call, err := g.start(stream.Request{Body: make([]byte, 1<<20)})
+		require.NoError(t, err)
+		first := <-g.received
+		require.Empty(t, first.Body)
+		g.send(streamtest.NewCredit(first.ID, 1000))
+		require.Len(t, (<-g.received).Body, 1000)
+		require.NoError(t, call.Close())
+		g.send(streamtest.NewCredit(first.ID, 1000))
+		require.Equal(t, stream.TypeReset, (<-g.received).Type)
+		require.Empty(t, g.received)
+	})
+}
+
+func TestOnlyAResetBeforeTheResponseIsARefusal(t *testing.T) {
+	runWithGateway(t, 10, func(t *testing.T, g *fakeGateway) {
+		refused, refusedID := g.startGet()
+		reset, resetID := g.startGet()
+		cut, cutID := g.startGet()
+		unanswered, _ := g.startGet()
+		g.send(stream.Frame{Type: stream.TypeReset, ID: refusedID}, newResponse(resetID, false),
+			stream.Frame{Type: stream.TypeReset, ID: resetID}, newResponse(cutID, false))
+		require.NoError(t, g.Close())
+		_, err := refused.ReadHeader()
+		require.ErrorIs(t, err, stream.ErrRefused)
+		for call, expected := range map[*stream.Call]string{reset: "headerbody", cut: "headerbody", unanswered: ""} {
+			content, err := io.ReadAll(call)
+			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+			require.Equal(t, expected, string(content))
+		}
+	})
+}
+
+func TestUnreadResponseIsBoundedByItsCredit(t *testing.T) {
+	runWithGateway(t, 10, func(t *testing.T, g *fakeGateway) {
+		call, id := g.startGet()
+		g.send(newResponse(id, false))
+		chunk := stream.Frame{Type: stream.TypeData, ID: id, Body: make([]byte, stream.MaxChunkBytes)}
+		for range stream.InitialResponseCredit/stream.MaxChunkBytes + 1 {
+			require.Empty(t, g.received)
+			g.send(chunk)
+		}
+		_, err := io.ReadAll(call)
+		require.ErrorContains(t, err, "its credit is 0")
+	})
+}
+
+func TestDrainedStreamFinishesItsRequestsAndCloses(t *testing.T) {
+	runWithGateway(t, 10, func(t *testing.T, g *fakeGateway) {
+		call, id := g.startGet()
+		g.send(stream.Frame{Type: stream.TypeDrain})
+		_, err := g.start(stream.Request{})
+		require.Error(t, err)
+		g.send(newResponse(id, true))
+		content, err := io.ReadAll(call)
+		require.NoError(t, err)
+		require.Equal(t, "headerbody", string(content))
+		_, isOpen := <-g.received
+		require.False(t, isOpen)
+	})
+}
+
+func TestSilentStreamIsRetiredButALongWaitIsNot(t *testing.T) {
+	runWithGateway(t, 10, func(t *testing.T, g *fakeGateway) {
+		call, _ := g.startGet()
+		for end := time.Now().Add(10 * time.Minute); time.Now().Before(end); {
+			g.send(stream.Frame{Type: stream.TypePong, ID: (<-g.received).ID})
+		}
+		g.startGet()
+		time.Sleep(7 * time.Second)
+		_, err := g.start(stream.Request{})
+		require.Error(t, err)
+		_, err = call.ReadHeader()
+		require.ErrorContains(t, err, "has not answered a ping")
+	})
+}
+
+func TestLaterResponsesAreNoProgressOfAStalledCall(t *testing.T) {
+	runWithGateway(t, 100, func(t *testing.T, g *fakeGateway) {
+		var progressCount atomic.Int32
+		_, err := g.start(stream.Request{OnProgress: func() { progressCount.Add(1) }})
+		require.NoError(t, err)
+		<-g.received
+		for range 10 {
+			time.Sleep(time.Second)
+			_, id := g.startGet()
+			g.send(newResponse(id, true))
+		}
+		require.Zero(t, progressCount.Load())
+	})
+}
+
+func TestTransportUsesHTTPWhereTheUpgradeFails(t *testing.T) {
+	for name, test := range map[string]struct {
+		refuse       http.HandlerFunc
+		upgradeCount int32
+	}{
+		"an older gateway":   {func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadRequest) }, 1},
+		"a maintenance page": {func(http.ResponseWriter, *http.Request) {}, 1},
+		"a closing proxy":    {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, 1},
+		"a silent proxy":     {func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }, 1},
+		// Another tenant's token may open the stream.
+		"a revoked token": {func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("X-Certkv", "1")
+			writer.WriteHeader(http.StatusUnauthorized)
+		}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var upgradeCount atomic.Int32
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == stream.Path {
+					upgradeCount.Add(1)
+					test.refuse(writer, request)
+				}
+			}))
+			defer server.Close()
+			transport := stream.NewTransport(&http.Transport{}, 0)
+			for range 3 {
+				request, err := http.NewRequestWithContext(context.Background(), http.MethodGet, server.URL+"/v1/keys/a", nil)
+				require.NoError(t, err)
+				response, err := transport.Send(request, stream.Exchange{BaseURL: server.URL, Target: "/v1/keys/a"})
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				require.Equal(t, "HTTP/1.1", response.Proto)
+			}
+			require.Equal(t, test.upgradeCount, upgradeCount.Load())
+		})
+	}
+}
