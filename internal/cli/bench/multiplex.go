@@ -52,7 +52,7 @@ func (c *connection) sendStreamed(tail []byte) (responseHeader, error) {
 	_, fields, _ = bytes.Cut(fields, []byte("\r\n"))
 	call.header = append(append(append(append(call.header[:0], startLine...), "\r\n"...), fields...), "\r\n"...)
 	if size := len(stamp) + len(tail); size > 0 {
-		call.body = append(append(buffer.Get(size)[:0], stamp...), tail...)
+		call.body = append(buffer.GetCopy(stamp, size), tail...)
 	}
 	request := stream.Request{Header: call.header, Body: call.body, Tenant: c.token}
 	err := c.dialer.Start(call.ctx, &call.Call, request, func() string { return "Bearer " + c.token })

@@ -77,13 +77,14 @@ func (d *Dialer) Start(ctx context.Context, call *Call, request Request, getAuth
 // Open waits for a stream, or returns ErrNoStream. authorization is the value of an Authorization header.
 func (d *Dialer) Open(ctx context.Context, authorization string) error {
 	d.mutex.Lock()
-	if d.IsOpen() {
+	switch {
+	case d.IsOpen():
 		d.mutex.Unlock()
 		return nil
-	} else if time.Now().Before(d.refusedUntil) {
+	case time.Now().Before(d.refusedUntil):
 		defer d.mutex.Unlock()
 		return d.refusal
-	} else if d.pending == nil {
+	case d.pending == nil:
 		d.pending = &dialAttempt{done: make(chan struct{})}
 		go d.runAttempt(d.pending, authorization)
 	}

@@ -34,7 +34,7 @@ func (q *ReceiveQueue) AddData(frame Frame) error {
 		q.chunks[last], data = append(q.chunks[last], data[:count]...), data[count:]
 	}
 	if len(data) > 0 {
-		q.chunks = append(q.chunks, append(buffer.Get(min(len(data)+q.Credit, MaxChunkBytes))[:0], data...))
+		q.chunks = append(q.chunks, buffer.GetCopy(data, min(len(data)+q.Credit, MaxChunkBytes)))
 	}
 	q.length += len(frame.Body)
 	return nil
@@ -44,7 +44,7 @@ func (q *ReceiveQueue) AddData(frame Frame) error {
 func (q *ReceiveQueue) AddMessage(header, body []byte, isLast bool) {
 	q.length, q.IsComplete = len(header)+len(body), isLast
 	if q.length > 0 {
-		q.chunks = append(q.chunks, append(append(buffer.Get(q.length)[:0], header...), body...))
+		q.chunks = append(q.chunks, append(buffer.GetCopy(header, q.length), body...))
 	}
 }
 

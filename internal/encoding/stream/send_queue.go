@@ -54,7 +54,7 @@ func (q *SendQueue) AddCredit(id uint32, count int) {
 func (q *SendQueue) reserveBytes(count int) {
 	if size := len(q.frames) + count; size > cap(q.frames) {
 		previous := q.frames
-		q.frames = append(buffer.Get(max(size, 4*len(previous), minQueueBytes))[:0], previous...)
+		q.frames = buffer.GetCopy(previous, max(size, 4*len(previous), minQueueBytes))
 		buffer.Put(previous)
 	}
 }

@@ -95,11 +95,12 @@ func (r *bodyReader) Read(destination []byte) (count int, err error) {
 		r.renewDeadline(min(limits.GetUploadTimeout(r.byteCount), maxUploadStall))
 		r.renewalOffset = r.byteCount + progressBytes
 	}
-	if r.exchange.streamed != nil {
+	switch {
+	case r.exchange.streamed != nil:
 		count, r.err = r.readStreamed(destination)
-	} else if r.chunks != nil {
+	case r.chunks != nil:
 		count, r.err = r.readChunked(destination)
-	} else {
+	default:
 		count, r.err = r.readSized(destination)
 	}
 	if r.byteCount += count; r.err != nil {

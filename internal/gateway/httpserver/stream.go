@@ -77,7 +77,7 @@ func (e *Exchange) readStreamedHeader(frame stream.Frame) error {
 func (r *bodyReader) readStreamed(destination []byte) (int, error) {
 	e := r.exchange
 	count, err := e.streamed.ReadBody(e.Task, destination, e.input.deadline)
-	if total := r.byteCount + count; r.length != ChunkedLength && (total > r.length || err == io.EOF && total < r.length) {
+	if total := r.byteCount + count; r.length != ChunkedLength && (total > r.length || errors.Is(err, io.EOF) && total < r.length) {
 		return 0, fmt.Errorf("the frames have %d bytes, but Content-Length is %d", total, r.length)
 	}
 	return count, err

@@ -115,7 +115,7 @@ func (s *session) readArrivedInput() error {
 		}
 	}
 	if length > 0 {
-		in.partialFrame = append(buffer.Get(length)[:0], content[:length]...)
+		in.partialFrame = buffer.GetCopy(content[:length], length)
 	}
 	return nil
 }

@@ -55,7 +55,7 @@ func newRequest(s *session, frame stream.Frame, lease fairshare.Lease) *Request 
 		r.start, r.onProgress, r.signal = r.runHandler, r.recordProgressLocked, make(chan struct{}, 1)
 	}
 	headerSize := len(frame.Header)
-	r.content = append(append(buffer.Get(headerSize + len(frame.Body))[:0], frame.Header...), frame.Body...)
+	r.content = append(buffer.GetCopy(frame.Header, headerSize+len(frame.Body)), frame.Body...)
 	frame.Header, frame.Body = r.content[:headerSize:headerSize], r.content[headerSize:]
 	r.Frame, r.StartedAt, r.session, r.arrivalTime, r.lease = frame, s.input.readAt, s, s.input.getArrivalTime(), lease
 	r.body.IsComplete, r.maxWait = frame.IsLast, r.StartedAt.Sub(r.arrivalTime)

@@ -55,6 +55,11 @@ func Put(data []byte) {
 	}
 }
 
+// GetCopy returns a copy of data in a slice from Get, with room for at least capacity bytes.
+func GetCopy(data []byte, capacity int) []byte {
+	return append(Get(max(len(data), capacity))[:0], data...)
+}
+
 // PutAll calls Put for each slice.
 func PutAll(parts [][]byte) {
 	for _, data := range parts {

@@ -99,7 +99,7 @@ func (s *SplitConn) addRecords(data []byte) (int, error) {
 		return 0, syscall.ENOBUFS
 	}
 	if previous := s.records; size > cap(previous) {
-		s.records = append(buffer.Get(min(4*size, maxRecordBufferBytes))[:0], previous...)
+		s.records = buffer.GetCopy(previous, min(4*size, maxRecordBufferBytes))
 		buffer.Put(previous)
 	}
 	s.records = append(s.records, data...)
