@@ -63,10 +63,10 @@ func (s *SplitConn) TryRead(destination []byte) (count int, arrivalTime time.Tim
 func (s *SplitConn) Write(writer *eventloop.Task, data []byte) (hasWaited bool, err error) {
 	c := s.connection
 	c.Task = writer
-	if c.secure == nil {
-		_, err = c.writeSocket(data, time.Time{})
-	} else {
+	if c.secure != nil {
 		err = s.writeRecords(data)
+	} else if len(data) > 0 {
+		_, err = c.writeSocket(data, time.Time{})
 	}
 	// While the Go runtime watches the socket, each arrival of input wakes a thread.
 	hasWaited = c.file != nil
