@@ -115,7 +115,6 @@ func TestEachStreamedRequestHasItsOwnTenant(t *testing.T) {
 	openerID := decodeJSON[admin.Tenant](t, callAdmin(t, 200, "GET", "/tenants/"+opener.Name, "")).ID
 	require.Equal(t, 403, sender.send(other.Token, "GET", "/v1/keys/a", "", "X-Tenant-Id", openerID).status)
 	require.Equal(t, 200, sender.send(description.AdminToken, "GET", "/v1/keys/a", "", "X-Tenant-Id", openerID).status)
-	require.Equal(t, 400, sender.send(description.AdminToken, "GET", "/v1/admin/status", "").status)
 
 	setRateLimit(t, limited.Name, limited.Token, 1)
 	var statuses []int
@@ -158,6 +157,7 @@ func TestRevocationHoldsOnAnOpenStream(t *testing.T) {
 	require.Contains(t, string(exchangeFrames(stream.Frame{Type: stream.TypeData, IsLast: true, ID: 1, Body: []byte("v")}).Header), "HTTP/1.1 401")
 	require.Contains(t, string(exchangeFrames(newMessage(2, "GET /v1/keys/a", opener.Token, true)).Header), "HTTP/1.1 401")
 	require.Contains(t, string(exchangeFrames(newMessage(3, "GET /v1/keys/a", other.Token, true)).Header), "HTTP/1.1 404")
+	require.Contains(t, string(exchangeFrames(newMessage(4, "GET /v1/admin/status", description.AdminToken, true)).Header), "HTTP/1.1 400")
 }
 
 func TestStreamNeedsATokenAndItsProtocol(t *testing.T) {
