@@ -17,6 +17,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [consensus-log](consensus-log.md): one log for all groups, and snapshots without a directory swap
 - [consensus-rejoin](consensus-rejoin.md): how a restarted voter rejoins
+- [clean-stop-tokens](clean-stop-tokens.md): rejoining after a clean stop
 - [consensus-replication-cost](consensus-replication-cost.md): CPU per entry, idle CPU and failover time
 - [read-confirmation](read-confirmation.md): making a get linearizable without a lease
 - [deposed-leader-reads](deposed-leader-reads.md): reads that outlast their leader
