@@ -81,6 +81,7 @@ func (p *process) registerIncarnation() {
 
 func (p *process) sendHeartbeat(request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
 	request.Incarnation, request.HistoryPoint = p.incarnation, cmp.Or(request.HistoryPoint, p.maps.Get().GetTrustedPoint())
+	request.UntrustedMapEpoch = p.maps.Get().GetUntrustedEpoch()
 	return heartbeatMethod.callLeaderWithin(p, clustermap.RootGroupID, request, routing.HeartbeatInterval)
 }
 

@@ -37,6 +37,14 @@ func (m *Map) GetTrustedPoint() *wire.HistoryPoint {
 	return m.GetPoint()
 }
 
+// GetUntrustedEpoch returns 0 if IsTrusted, and otherwise the epoch, which a trusted map must exceed to replace this one.
+func (m *Map) GetUntrustedEpoch() uint64 {
+	if m.IsTrusted() {
+		return 0
+	}
+	return m.Epoch
+}
+
 // PrecedesHistory reports whether epoch is older than the first branch.
 func (m *Map) PrecedesHistory(epoch uint64) bool {
 	branches := m.History.GetBranches()

@@ -47,6 +47,7 @@ func (r *Router) SendHeartbeat(ctx context.Context, request *wire.HeartbeatReque
 	r.heartbeats.fillRequest(request)
 	request.Problems = r.Problems.ListMessages()
 	request.HistoryPoint = cmp.Or(request.HistoryPoint, r.Maps.Get().GetTrustedPoint())
+	request.UntrustedMapEpoch = r.Maps.Get().GetUntrustedEpoch()
 	response, err := CallLeader(ctx, r, clustermap.RootGroupID, wire.Heartbeat, request, heartbeatAttemptTimeout)
 	if err == nil && !response.MustRegister {
 		r.heartbeats.recordResponse(request, response)

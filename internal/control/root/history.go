@@ -89,6 +89,22 @@ func (t *transaction) checkMismatch(command *Command) error {
 	return nil
 }
 
+// CanSupersedeEpoch reports whether a node whose untrusted map has epoch ignores this state's maps, which should replace it.
+// Only a trusted history overtakes another, and only a loss starts a recovery generation.
+func (s *State) CanSupersedeEpoch(epoch uint64) bool {
+	lastEpoch := wire.GetRecoveryGenerationStart(s.Map.Epoch) + 1<<wire.RecoveryGenerationEpochShift - 1
+	return s.Map.IsTrusted() && s.Map.Epoch <= epoch && epoch < lastEpoch
+}
+
+// supersedeEpoch lets nodes leave a map of discarded control disks, while their epochs still only rise. It has the effect
+// of a series of entries that change nothing. The fence refuses receipts that were signed under the discarded map.
+func (t *transaction) supersedeEpoch(epoch uint64) {
+	if t.CanSupersedeEpoch(epoch) {
+		t.editMap().Epoch = epoch + 1
+		t.requestFence()
+	}
+}
+
 // minConfirmedTenantVersion exceeds the changes of tenants before a first placement. It is below lossIncrement, so that
 // an accepted repetition of `control init` supersedes the original directory in turn.
 const minConfirmedTenantVersion = lossIncrement / 4

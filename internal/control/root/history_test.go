@@ -1,6 +1,7 @@
 package root
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -210,4 +211,29 @@ func TestConfirmedDirectoryReplacesOneOfARepeatedInitialization(t *testing.T) {
 	requireFollowed(original, "original", "discarded")
 	repeated.apply(&Command_RecordLoss{&RecordLoss{IsRootLossAccepted: true}})
 	requireFollowed(repeated, "discarded", "original")
+}
+
+func TestTrustedHistorySupersedesADiscardedMap(t *testing.T) {
+	restored := newBranchedFixture(t, 1)
+	restored.branchID = 7
+	for range 20 {
+		restored.apply(&Command_AdvanceEpoch{&wire.Empty{}})
+	}
+	discarded, f := restored.getState().Map, newBranchedFixture(t, 1, 1)
+	f.featureLevel, f.branchID = release.FeatureLevel3, 2
+	supersede := func(epoch uint64) *clustermap.Map {
+		f.apply(&Command_SupersedeEpoch{epoch})
+		return f.getState().Map
+	}
+	require.Less(t, supersede(discarded.GetUntrustedEpoch()).Epoch, discarded.Epoch, "the history is unconfirmed")
+
+	f.apply(&Command_ConfirmHistory{&wire.Empty{}})
+	replaced, err := discarded.Apply(supersede(discarded.GetUntrustedEpoch()).BuildDelta(0))
+	require.NoError(t, err)
+	require.Equal(t, &wire.HistoryPoint{BranchId: 2, Epoch: discarded.Epoch + 1}, replaced.GetTrustedPoint())
+	require.Equal(t, replaced.Epoch, f.getState().Header.FenceEpoch)
+	for _, epoch := range []uint64{replaced.GetUntrustedEpoch(), discarded.Epoch, 1<<wire.RecoveryGenerationEpochShift - 1, math.MaxUint64} {
+		require.Equal(t, replaced.Epoch, supersede(epoch).Epoch, "epoch=%d", epoch)
+	}
+	require.Error(t, f.checkPoint(discarded.GetPoint()), "the skipped epochs hide no other history")
 }

@@ -107,7 +107,8 @@ func getRecordSpan(kind byte, id uint64) *wire.Span {
 // getWrittenSpan bounds the records, besides the header, the results and a purged tenant's totals, that command may change.
 func (s *Salvager) getWrittenSpan(command *Command) *wire.Span {
 	switch kind := command.Kind.(type) {
-	case *Command_AdvanceEpoch, *Command_PublishFloor, *Command_UpdateSettings, *Command_CheckHistory, *Command_ConfirmHistory:
+	case *Command_AdvanceEpoch, *Command_PublishFloor, *Command_UpdateSettings, *Command_CheckHistory, *Command_ConfirmHistory,
+		*Command_SupersedeEpoch:
 		return getRecordSpan(kindHeader, 0)
 	case *Command_RegisterNode, *Command_SetNodeState, *Command_UpdateNodes:
 		return salvage.GetKindSpan(kindNode, kindNode)

@@ -101,6 +101,8 @@ func (t *transaction) applyCommand(command *Command) error {
 		t.checkHistory(kind.CheckHistory)
 	case *Command_ConfirmHistory:
 		t.editHistory().IsConfirmed = true
+	case *Command_SupersedeEpoch:
+		t.supersedeEpoch(kind.SupersedeEpoch)
 	case *Command_AddHolder:
 		return t.addHolder(kind.AddHolder)
 	case *Command_AdvanceEpoch:

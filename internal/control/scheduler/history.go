@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -29,6 +30,8 @@ func (s *Scheduler) observeHistory(node *observedNode, request *wire.HeartbeatRe
 	case !isContained && point.Epoch > current.History.GetMismatch().GetEpoch():
 		check := &root.CheckHistory{NodeId: node.Id, NodeName: node.Name, Point: point}
 		s.history.commands[node.Id] = &root.Command{Kind: &root.Command_CheckHistory{CheckHistory: check}}
+	case current.HasFeatureLevel(release.FeatureLevel3) && s.state.CanSupersedeEpoch(request.UntrustedMapEpoch):
+		s.history.commands[node.Id] = &root.Command{Kind: &root.Command_SupersedeEpoch{SupersedeEpoch: request.UntrustedMapEpoch}}
 	case node.isStorage() && len(request.UnassignedPrefixes) > 0:
 		holder := &root.AddHolder{NodeId: node.Id, Prefixes: request.UnassignedPrefixes}
 		s.history.commands[node.Id] = &root.Command{Kind: &root.Command_AddHolder{AddHolder: holder}}
