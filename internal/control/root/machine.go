@@ -31,6 +31,7 @@ const (
 	kindRequestTotals
 	kindLastReport
 	kindRequestResult
+	kindRecentTotals
 	kindLimit
 )
 
@@ -143,6 +144,9 @@ func (t *transaction) writeChanges(batch *pebble.Batch) (err error) {
 	for _, row := range t.changedTotals {
 		write(kindRequestTotals, row.TenantID, metering.EncodeRows(row))
 	}
+	if t.recentTotals != nil {
+		write(kindRecentTotals, t.recentTotals.Sequence%checkpointShardCount, t.recentTotals)
+	}
 	for _, report := range t.addedReports {
 		write(kindLastReport, uint64(report.NodeId), report)
 	}
@@ -164,10 +168,11 @@ func (t *transaction) writeChanges(batch *pebble.Batch) (err error) {
 
 // stateReader collects the records of a database in key order.
 type stateReader struct {
-	state   *State
-	delta   wire.MapDelta
-	tenants []*wire.Tenant
-	results []*RequestResult
+	state        *State
+	delta        wire.MapDelta
+	tenants      []*wire.Tenant
+	results      []*RequestResult
+	recentTotals []*RecentTotals
 }
 
 func readState(database *pebble.DB) (*State, error) {
@@ -188,6 +193,9 @@ func readState(database *pebble.DB) (*State, error) {
 	slices.SortFunc(reader.tenants, compareTenants)
 	state.Tenants.merge(header, 0, reader.tenants)
 	state.Results.restoreResults(reader.results)
+	if err := state.Requests.restoreRecentTotals(reader.recentTotals, state.Tenants); err != nil {
+		return nil, err
+	}
 	state.Map, err = state.Map.Apply(delta)
 	return state, err
 }
@@ -220,6 +228,8 @@ func (r *stateReader) readRecord(kind byte, value []byte) error {
 		return r.state.Requests.restoreLastReport(value)
 	case kindRequestResult:
 		return appendRecord(&r.results, value)
+	case kindRecentTotals:
+		return appendRecord(&r.recentTotals, value)
 	}
 	return release.NewUnknownError("state has a record of kind %d", kind)
 }

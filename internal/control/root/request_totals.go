@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -17,7 +18,8 @@ const (
 // RequestTotals has the requests of each tenant since its creation. It is safe for concurrent use.
 type RequestTotals struct {
 	mutex       sync.Mutex
-	totals      map[uint64]metering.Counts
+	totals      map[uint64]tenantTotals
+	checkpoints checkpointCycle
 	lastReports map[uint32]*ReportID // by node id
 	recent      []recentRows         // not stored
 }
@@ -28,14 +30,14 @@ type recentRows struct {
 }
 
 func newRequestTotals() *RequestTotals {
-	return &RequestTotals{totals: map[uint64]metering.Counts{}, lastReports: map[uint32]*ReportID{}}
+	return &RequestTotals{totals: map[uint64]tenantTotals{}, lastReports: map[uint32]*ReportID{}}
 }
 
 // Get returns a tenant's totals.
 func (r *RequestTotals) Get(tenantID uint64) metering.Counts {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.totals[tenantID]
+	return r.totals[tenantID].Counts
 }
 
 // HasReport reports whether the totals include a report of a gateway's registered incarnation.
@@ -107,9 +109,15 @@ func (t *transaction) addRequestCounts(command *AddRequestCounts) error {
 	rows = slices.DeleteFunc(rows, func(row metering.Row) bool { return !t.Tenants.HasID(row.TenantID) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	t.changedTotals = slices.Grow(t.changedTotals, len(rows))
 	for _, row := range rows {
-		row.Add(r.totals[row.TenantID])
-		r.totals[row.TenantID], t.changedTotals = row.Counts, append(t.changedTotals, row)
+		totals := r.totals[row.TenantID]
+		totals.Add(row.Counts)
+		row.Counts = totals.Counts
+		if t.HasFeatureLevel(release.FeatureLevel3) {
+			r.deferCheckpoint(row.TenantID, &totals)
+		}
+		r.totals[row.TenantID], t.changedTotals = totals, append(t.changedTotals, row)
 	}
 	for _, report := range command.ReportIds {
 		r.lastReports[report.NodeId], t.addedReports = report, append(t.addedReports, report)
@@ -126,7 +134,7 @@ func (r *RequestTotals) restoreTotals(record []byte) error {
 	}
 	rows, err := metering.DecodeRows(counts)
 	for _, row := range rows {
-		r.totals[row.TenantID] = row.Counts
+		r.totals[row.TenantID] = tenantTotals{Counts: row.Counts}
 	}
 	return err
 }

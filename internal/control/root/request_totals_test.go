@@ -2,12 +2,14 @@ package root
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 )
@@ -37,13 +39,88 @@ func TestRequestTotalsAddEachReportOnceAndEndWithThePurge(t *testing.T) {
 	require.Equal(t, newReadRow(2, 5).Counts, f.getState().Requests.Get(2))
 	require.Zero(t, f.getState().Requests.Get(99))
 
-	for _, state := range []wire.TenantState{wire.TenantState_TENANT_STATE_DELETED, wire.TenantState_TENANT_STATE_PURGING, wire.TenantState_TENANT_STATE_PURGED} {
-		f.apply(&Command_SetTenantState{&SetTenantState{TenantId: 2, State: state, GroupIds: []uint32{2}}})
-		f.clockMs += testRetentionMs
-	}
+	f.purgeTenant(2)
 	require.Zero(t, f.getState().Requests.Get(2))
 	require.NoError(t, f.machine.Restore(f.store))
 	require.Zero(t, f.getState().Requests.Get(2))
+}
+
+func (f *fixture) readRecords(firstKind, lastKind byte) map[string]string {
+	iterator, err := f.store.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{firstKind}, UpperBound: []byte{lastKind + 1}})
+	require.NoError(f.t, err)
+	records := map[string]string{}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		records[string(iterator.Key())] = string(iterator.Value())
+	}
+	require.NoError(f.t, iterator.Close())
+	return records
+}
+
+// One replica restarts at random entries, across the upgrade, purges, and the loss or rollback of records in a salvage.
+func TestRestartedReplicaKeepsExactTotalsAndStoresEqualRecords(t *testing.T) {
+	const tenantCount, upgradeSequence, salvageSequence = 70, 10, 150
+	running, restarted := newFixture(t), newFixture(t)
+	replicas, random := []*fixture{running, restarted}, rand.New(rand.NewPCG(1, 2))
+	for _, f := range replicas {
+		for tenantID := uint64(1); tenantID <= tenantCount; tenantID++ {
+			f.apply(&Command_CreateTenant{&wire.Tenant{Id: tenantID, Name: fmt.Sprint(tenantID)}})
+		}
+	}
+	var expectedCounts [tenantCount + 1]uint64
+	var outdatedRecord string
+	for sequence := uint64(1); sequence <= 250; sequence++ {
+		var rows []metering.Row
+		for tenantID := uint64(1); tenantID <= tenantCount; tenantID++ {
+			if random.Uint64N(tenantID) == 0 {
+				rows = append(rows, newReadRow(tenantID, random.Uint64N(5)))
+				expectedCounts[tenantID] += rows[len(rows)-1].ReadCount
+			}
+		}
+		for _, f := range replicas {
+			if sequence == upgradeSequence {
+				f.featureLevel = release.FeatureLevel3
+			}
+			f.apply(newAddRequestCounts(7, sequence, rows...))
+			switch sequence {
+			case 50:
+				outdatedRecord = f.readRecords(kindRecentTotals, kindRecentTotals)[string(makeKey(kindRecentTotals, 3))]
+				f.purgeTenant(2)
+			case salvageSequence:
+				require.NoError(t, f.store.DB.Set(makeKey(kindRecentTotals, 3), []byte(outdatedRecord), pebble.NoSync))
+				require.NoError(t, f.store.DB.Delete(makeKey(kindRecentTotals, 9), pebble.NoSync))
+				require.NoError(t, f.machine.Restore(f.store))
+			}
+		}
+		if sequence >= 50 {
+			expectedCounts[2] = 0
+		}
+		if random.IntN(3) == 0 {
+			require.NoError(t, restarted.machine.Restore(restarted.store))
+		}
+		require.Equal(t, running.readRecords(kindHeader, kindLimit), restarted.readRecords(kindHeader, kindLimit), "sequence=%d", sequence)
+		require.Equal(t, sequence >= upgradeSequence, len(running.readRecords(kindRecentTotals, kindRecentTotals)) > 0)
+		for tenantID, expectedCount := range expectedCounts {
+			actual := restarted.getState().Requests.Get(uint64(tenantID))
+			require.Equal(t, running.getState().Requests.Get(uint64(tenantID)), actual)
+			require.True(t, actual.ReadCount == expectedCount || sequence >= salvageSequence && actual.ReadCount < expectedCount,
+				"sequence=%d tenant_id=%d read_count=%d, expected %d", sequence, tenantID, actual.ReadCount, expectedCount)
+		}
+	}
+	require.Len(t, running.readRecords(kindRecentTotals, kindRecentTotals), checkpointShardCount)
+}
+
+func TestEntryWritesTheOwnRecordsOfOneShard(t *testing.T) {
+	f := newFixture(t)
+	f.featureLevel = release.FeatureLevel3
+	var rows []metering.Row
+	for tenantID := uint64(1); tenantID <= 3*checkpointShardCount; tenantID++ {
+		f.apply(&Command_CreateTenant{&wire.Tenant{Id: tenantID, Name: fmt.Sprint(tenantID)}})
+		rows = append(rows, newReadRow(tenantID, 1))
+	}
+	for sequence := uint64(1); sequence <= 2*checkpointShardCount; sequence++ {
+		applied, _ := f.getState().execute(&Entry{Commands: []*Command{{Kind: newAddRequestCounts(7, sequence, rows...)}}})
+		require.Len(t, applied.changedTotals, 3)
+	}
 }
 
 // BenchmarkRequestReports measures one interval in which each of 60 gateways served each of 40,000 tenants.
@@ -53,7 +130,7 @@ func BenchmarkRequestReports(b *testing.B) {
 	defer store.Release()
 	machine := NewMachine(func(*State) {})
 	applyEntry := func(commands ...*Command) (entrySize int) {
-		data, _ := (&Entry{Commands: commands}).MarshalVT()
+		data, _ := (&Entry{FeatureLevel: release.MaxFeatureLevel, Commands: commands}).MarshalVT()
 		batch := store.DB.NewBatch()
 		results, err := machine.Apply(batch, consensus.Entry{Data: data})
 		require.NoError(b, err)
@@ -85,6 +162,11 @@ func BenchmarkRequestReports(b *testing.B) {
 		for b.Loop() {
 			sequence++
 			b.ReportMetric(float64(applyEntry(&Command{Kind: newAddRequestCounts(1, sequence, rows...)})), "entry-bytes")
+		}
+	})
+	b.Run("restore", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, machine.Restore(store))
 		}
 	})
 }

@@ -44,7 +44,9 @@ func TestSalvageReplaysTheMapWithoutATenant(t *testing.T) {
 }
 
 func TestSalvageReportsUnreadableTotalsAndResults(t *testing.T) {
-	for kind, expected := range map[byte]string{kindRequestTotals: "request totals", kindLastReport: "request totals", kindRequestResult: "results of admin"} {
+	for kind, expected := range map[byte]string{
+		kindRequestTotals: "request totals", kindLastReport: "request totals", kindRecentTotals: "request totals", kindRequestResult: "results of admin",
+	} {
 		_, losses := newFixture(t).salvageWithout(getRecordSpan(kind, 1))
 		require.Contains(t, losses, expected)
 	}

@@ -22,6 +22,7 @@ type transaction struct {
 	changedProgress                            []int
 	changedTenants                             []*wire.Tenant
 	changedTotals                              []metering.Row
+	recentTotals                               *RecentTotals
 	addedReports                               []*ReportID
 	addedResults                               []*RequestResult
 	expiredRequestIDs                          []uint64
@@ -47,6 +48,7 @@ func (s *State) execute(entry *Entry) (*transaction, []error) {
 	for index, command := range entry.Commands {
 		results[index] = t.applyOnce(command)
 	}
+	t.advanceCheckpoints()
 	t.supersedeUnconfirmedTenants()
 	t.expiredRequestIDs = t.Results.removeExpired(t.Header.ClockMs)
 	if t.hasOwnNodes {
