@@ -1255,6 +1255,7 @@ components:
         reads_per_second: {type: number}
         writes_per_second: {type: number}
         is_rolled_back: {type: boolean, description: "The index group has lost committed entries, and refuses requests."}
+        unmigrated_key_count: {type: integer, format: int64, description: "An estimate of the keys that the group has yet to convert to the current format, after an upgrade."}
         is_creating: {type: boolean, description: "The index group owns no keys, because not all of its voters have started it."}
     PlacementGroups:
       type: object

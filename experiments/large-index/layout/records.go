@@ -19,7 +19,7 @@ var headFormats = map[string]recordFormat{"protobuf": encodeProtobufHead, "compa
 
 var referenceFormats = map[string]recordFormat{
 	"none": nil, "keyed": encodeKeyedReference, "keyless": encodeKeylessReference, "fingerprint": encodeFingerprintReference,
-	"tenant-fingerprint": encodeTenantFingerprintReference,
+	"tenant-fingerprint": encodeTenantFingerprintReference, "keyed-fingerprint": encodeKeyedFingerprintReference,
 }
 
 func mixBits(x uint64) uint64 {
@@ -113,6 +113,11 @@ func encodeFingerprintReference(key, value []byte, index uint64, generation uint
 func encodeTenantFingerprintReference(key, value []byte, index uint64, generation uint8) ([]byte, []byte) {
 	key = appendTenant(appendBodyFingerprint(key, index, generation), index)
 	return appendHeadFingerprint(key, index, generation), binary.AppendUvarint(value, computeSize(index))
+}
+
+// encodeKeyedFingerprintReference shortens only the storage id, which the key's head still has.
+func encodeKeyedFingerprintReference(key, value []byte, index uint64, generation uint8) ([]byte, []byte) {
+	return appendIndexKey(appendBodyFingerprint(key, index, generation), index), value
 }
 
 // appendBodyFingerprint takes bits of the hash, which are as random as keyed ones, and cost no time.
