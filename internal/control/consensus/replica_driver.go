@@ -94,7 +94,7 @@ func (r *Replica) tick() {
 }
 
 // getApplyDelay spreads large batches over the tick. All nodes tick together, and followers that applied
-// together would fill the cores for longer than a get may take. See journal/runtime-tuning.md.
+// together would fill the cores for longer than a get may take.
 func (r *Replica) getApplyDelay() time.Duration {
 	if r.applyQueue.byteCount < minSpreadApplyBytes {
 		return 0

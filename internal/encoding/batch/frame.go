@@ -1,4 +1,4 @@
-// Package batch has the wire format of POST /v1/batch. See docs/api.md and journal/multiplexing.md.
+// Package batch has the wire format of POST /v1/batch. See docs/api.md.
 package batch
 
 import (

@@ -19,7 +19,7 @@ const (
 )
 
 // Shutdown refuses new connections, and closes the open ones without failing a request. HTTP/1.1 can tell a client to
-// leave only in a response: closing an idle connection races with its next request. See journal/gateway-shutdown.md.
+// leave only in a response: closing an idle connection races with its next request.
 // It waits for a transfer as long as that progresses, or until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	_ = socket.RefuseConnections(s.listener) // Without it, new connections are served until the drain ends.

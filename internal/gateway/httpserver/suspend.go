@@ -3,7 +3,7 @@ package httpserver
 import "github.com/corvane/certkv/internal/platform/eventloop"
 
 // Continuation is the rest of a handler that waits without a task. A stack and the messages of each waiting request
-// would not fit the CPU's cache. See journal/suspended-gets.md.
+// would not fit the CPU's cache.
 type Continuation interface {
 	// StartWait has resume run as a task once the wait has ended.
 	StartWait(resume func(*eventloop.Task))

@@ -145,7 +145,7 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 }
 
 // updateSecondaryIndexes never sets a key that exists, because release 77eb4b2 removes these keys by SingleDelete.
-// Pebble panics if a read fails while a compaction drops one. See journal/bugs/kb32-compaction-panic.md.
+// Pebble panics if a read fails while a compaction drops one.
 func (m *Machine) updateSecondaryIndexes(key []byte, previous, next store.HeadSummary) {
 	if !previous.SharesBody(next) {
 		if previous.Exists() {

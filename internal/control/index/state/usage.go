@@ -31,7 +31,7 @@ func GetHeadUsage(head store.HeadSummary) Usage {
 }
 
 // boundaryUsage belongs to the tenant at one boundary of a move's span. Only these two tenants can have
-// both owned and unowned heads in a group. See journal/quotas.md.
+// both owned and unowned heads in a group.
 type boundaryUsage struct {
 	stored Usage
 	// unownedChange is a running sum from an arbitrary origin.
