@@ -24,6 +24,7 @@ Each file records one design decision: the problem, every option with its number
 - [log-archive](log-archive.md): keeping the log that a new voter needs
 - [cold-leaders](cold-leaders.md): failover of a loaded leader
 - [full-control-disk](full-control-disk.md): a full disk under a control node's stores
+- [slow-leaders](slow-leaders.md): when a slow leader hands over
 
 ## Damage, rollbacks and recovery
 

@@ -55,10 +55,4 @@ An exit status of its own keeps systemd from restarting the process.
 
 ## The mechanism
 
-Each start of a node is an **incarnation**, which both ends of a connection name in its handshake (`incarnation`). The root group orders those of storage nodes
-and gateways. Control nodes order their own by a counter, save the newest of each peer, and pass a change on before their next Raft message. So every leader after
-a rejoin refuses the previous process. A process that still answers is not replaced, which also keeps a copy of the cluster apart from its original.
-
-A replica whose committed log contradicts its leader's halts the group (`consensus/protocol/conflict.go`). A group that continues without a quorum first applies a loss entry.
-In the root group that starts a **generation**, which is in the high bits of every counter (`control/root/generation.go`). An index group suspends itself until the root leader
-has raised its versions and given each range to the newest claim on it (`control/rangemove/repair.go`).
+[docs/design/incarnations.md](../docs/design/incarnations.md) and [rollbacks.md](../docs/design/rollbacks.md#several-voters) have this.
