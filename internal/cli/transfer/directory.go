@@ -93,14 +93,17 @@ func (s *directorySource) Close() error { return nil }
 func (s *directorySource) readPairs(ctx context.Context, digest, messages io.Writer) iter.Seq2[*pair, error] {
 	return func(yield func(*pair, error) bool) {
 		hasSelected, hasSkipped := false, false
+		unmatchedPatterns := slices.Concat(s.inclusions, s.exclusions)
 		err := filepath.WalkDir(s.root, func(path string, entry fs.DirEntry, err error) error {
 			relativePath, relativeErr := filepath.Rel(s.root, path)
 			if err := errors.Join(err, relativeErr, ctx.Err()); err != nil || relativePath == "." {
 				return err
 			}
 			relativePath = filepath.ToSlash(relativePath)
+			unmatchedPatterns = slices.DeleteFunc(unmatchedPatterns, func(pattern string) bool { return matchesPath(pattern, relativePath) })
 			isSelected, isSkippedAsHidden := s.selectPath(relativePath, entry.IsDir())
-			if hasSkipped = hasSkipped || !isSelected; isSkippedAsHidden {
+			hasSkipped = hasSkipped || !isSelected
+			if isSkippedAsHidden {
 				fmt.Fprintf(messages, "skipping %s: hidden; --include selects it\n", display.Quote(path))
 			}
 			switch {
@@ -113,7 +116,9 @@ func (s *directorySource) readPairs(ctx context.Context, digest, messages io.Wri
 				return nil
 			}
 			next, err := s.describeFile(path, relativePath, entry, digest)
-			if hasSelected = true; err == nil && !yield(next, nil) {
+			hasSelected = true
+			if err == nil && !yield(next, nil) {
+				unmatchedPatterns = nil
 				return filepath.SkipAll
 			}
 			return err
@@ -123,6 +128,10 @@ func (s *directorySource) readPairs(ctx context.Context, digest, messages io.Wri
 		}
 		if err != nil {
 			yield(nil, err)
+			return
+		}
+		for _, pattern := range unmatchedPatterns {
+			fmt.Fprintf(messages, "no path matches the pattern %q\n", pattern)
 		}
 	}
 }

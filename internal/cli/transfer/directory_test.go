@@ -11,6 +11,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestDirectoryImportNamesAPatternWithoutAMatch(t *testing.T) {
+	root := t.TempDir()
+	for _, name := range []string{"a.js", "a.map", "secrets.txt"} {
+		require.NoError(t, os.WriteFile(filepath.Join(root, name), nil, 0o600))
+	}
+	_, tenant := startGateway(t)
+	var messages strings.Builder
+	options := ImportOptions{
+		Options: newOptions(root), CheckpointDirectory: t.TempDir(),
+		Include: []string{"*.js", "*.css", "*.txt"}, Exclude: []string{"*.map", "a.m*", "secret.txt"},
+	}
+	options.Messages = &messages
+	_, err := Import(t.Context(), tenant, options)
+	require.NoError(t, err)
+	require.Contains(t, messages.String(), `no path matches the pattern "**/*.css"`)
+	require.Contains(t, messages.String(), `no path matches the pattern "**/secret.txt"`)
+	require.Equal(t, 2, strings.Count(messages.String(), "no path matches"), messages.String())
+}
+
 func TestDirectoryImportSelectsFiles(t *testing.T) {
 	root := filepath.Join(t.TempDir(), ".site")
 	for _, name := range strings.Fields(".env .git/config .well-known/.key .well-known/a index.html js/.htaccess js/a.js js/a.map") {

@@ -50,11 +50,14 @@ func TestImportRefusesOnlyMisspelledFields(t *testing.T) {
 		"expirationTtl": "expiration_ttl", "expiration_tll": "expiration_ttl", "TTL": "expiration_ttl", "experation": "expiration",
 		"expires_at": "expiration", "EXPIRATION": "expiration", "metdata": "metadata", "Content-Type": "content_type", "Base64": "base64",
 		"expiration_seconds": "expiration_ttl", "expiration_date": "expiration", "encoding": "base64",
+		"pttl": "expiration_ttl", "ttl_ms": "expiration_ttl", "cacheTTLSeconds": "expiration_ttl", "max-age": "expiration_ttl",
+		"TimeToLive": "expiration_ttl", "expiry_time": "expiration", "expireAtMs": "expiration", "valid_until": "expiration",
+		"value_base64": "base64", "value_encoding": "base64", "user_metadata": "metadata", "media_type": "content_type",
 	} {
 		_, err := parsePair(fmt.Appendf(nil, format, name), "", "")
 		require.ErrorContains(t, err, fmt.Sprintf("rename it to %q", expected), name)
 	}
-	for _, name := range []string{"version", "id", "note", "name", "base", "data", "type", "content", "description", "operation", "created_at", "source", ""} {
+	for _, name := range []string{"version", "id", "note", "name", "base", "data", "type", "content", "description", "operation", "created_at", "source", "settled", "throttling", ""} {
 		_, err := parsePair(fmt.Appendf(nil, format, name), "", "")
 		require.NoError(t, err, name)
 	}

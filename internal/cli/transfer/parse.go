@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -13,7 +14,10 @@ import (
 	"github.com/corvane/certkv/internal/encoding/kvjson"
 )
 
-var extraFields = []kvjson.Field{{Name: "content_type", MaxEditDistance: 2, Synonyms: []string{"mimetype"}}, {Name: "hash"}}
+var extraFields = []kvjson.Field{
+	{Name: "content_type", MaxEditDistance: 2, Synonyms: regexp.MustCompile(`(content|mime|media)type`)},
+	{Name: "hash"},
+}
 
 // extensions are the members that an export adds to wrangler's format.
 type extensions struct {

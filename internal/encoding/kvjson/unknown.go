@@ -2,6 +2,7 @@ package kvjson
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -21,15 +22,17 @@ const (
 type Field struct {
 	Name            string
 	MaxEditDistance int
-	// Synonyms are in lower case, without separators.
-	Synonyms []string
+	// Synonyms matches the other names in the form of normalizeName. It may be nil.
+	Synonyms *regexp.Regexp
 }
 
+// pairFields matches stems, because other formats add units and qualifiers to them, as in "pttl" and "expireAtMs".
+// The excluded letters after "ttl" spare words such as "settled" and "throttling".
 var pairFields = []Field{
-	{"expiration_ttl", 2, []string{"ttl", "ttlseconds", "expiresin", "expirettl", "expiresttl", "expiryttl", "expirationseconds"}},
-	{"expiration", 2, []string{"expire", "expires", "expiry", "expireat", "expiresat", "expirationtime", "expirationdate"}},
-	{"metadata", 2, []string{"meta"}},
-	{"base64", 1, []string{"b64", "base46", "isbase64", "base64encoded", "isbase64encoded", "encoding"}},
+	{"expiration_ttl", 2, regexp.MustCompile(`ttl($|[^ei]|in[^g])|expir.*(in|after|seconds)$|maxage|timetolive|lifetime`)},
+	{"expiration", 2, regexp.MustCompile(`expir|^exp$|validuntil`)},
+	{"metadata", 2, regexp.MustCompile(`^meta$|metadata`)},
+	{"base64", 1, regexp.MustCompile(`b64|base64|base46|encoding$`)},
 }
 
 // foreignFormats has the members that mark another store's export, whose values or TTLs mean something else.
@@ -102,13 +105,13 @@ func (p *MemberPolicy) findMisspelledField(name string, value jsontext.Value) st
 		return ""
 	}
 	normalized := normalizeName(name)
-	if normalized == "encoding" && slices.Contains(textEncodings, normalizeName(string(value))) {
+	if strings.HasSuffix(normalized, "encoding") && slices.Contains(textEncodings, normalizeName(string(value))) {
 		return ""
 	}
 	for _, fields := range [][]Field{pairFields, p.ExtraFields} {
 		for _, field := range fields {
 			isLongEnough := len(normalized) >= len(field.Name)-strings.Count(field.Name, "_")-field.MaxEditDistance
-			if slices.Contains(field.Synonyms, normalized) ||
+			if field.Synonyms != nil && field.Synonyms.MatchString(normalized) ||
 				isLongEnough && levenshtein.ComputeDistance(normalized, normalizeName(field.Name)) <= field.MaxEditDistance {
 				return field.Name
 			}
