@@ -45,3 +45,10 @@ func TestStatusShowsRatesUnderOnePerSecond(t *testing.T) {
 	output := formatStatus(t, &admin.Status{Traffic: admin.Traffic{ReadsPerSecond: 1234.4, ErrorsPerSecond: 0.1}})
 	require.Contains(t, output, "1234 reads/s, 0 writes/s, 0.1 errors/s")
 }
+
+func TestStatusShowsTheIndexMigrationOnlyWhileItRuns(t *testing.T) {
+	status := &admin.Status{Groups: []admin.Group{{ID: 2}, {ID: 3}}}
+	require.NotContains(t, formatStatus(t, status), "index migration")
+	status.Groups[0].UnmigratedKeyCount, status.Groups[1].UnmigratedKeyCount = 5, 7
+	require.Regexp(t, "index migration +about 12 keys", formatStatus(t, status))
+}

@@ -72,3 +72,21 @@ func TestCodecRestoresDamagedHeadsAndToleratesDamagedRecords(t *testing.T) {
 		require.NotEmpty(t, new(HeadCodec).Decode(key, damage(new(HeadCodec).Encode(key, head))), "an empty head is an absent key")
 	})
 }
+
+func BenchmarkHeadCodec(b *testing.B) {
+	key := wire.AppendIndexKey(nil, 7, []byte("assets/ab/cd/0123456789ab-0123456789ab"))
+	put := &wire.Put{Body: &wire.BodyRef{Hash: make([]byte, body.HashSize), Size: 90_000}}
+	head := AppendHead(nil, 1<<32, Expiry{}, AppendHeadContent(nil, key, put, []uint32{100, 500}))
+	var codec HeadCodec
+	record := bytes.Clone(codec.Encode(key, head))
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			codec.Encode(key, head)
+		}
+	})
+	b.Run("decode", func(b *testing.B) {
+		for b.Loop() {
+			codec.Decode(key, record)
+		}
+	})
+}
