@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -178,5 +179,33 @@ func BenchmarkRepairReads(b *testing.B) {
 			}
 		}
 		closeStore(b, store)
+	}
+}
+
+// BenchmarkCheckFiles checks 200,000 large files, which are sparse, in a directory that is idle or keeps changing.
+func BenchmarkCheckFiles(b *testing.B) {
+	const fileCount, size = 200_000, 2 << 20
+	store := openStore(b, Options{Directory: b.TempDir()})
+	defer closeStore(b, store)
+	for fileID := range uint32(fileCount) {
+		stored := entry{makeNumberedHash(int(fileID)), location{fileID + 1, largeOffset, size}}
+		path := store.getPath(formatLargeName(stored))
+		requireNoError(b, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, getLargeFileSize(size))))
+		store.largeCopies[stored.fileID] = stored
+	}
+	for _, test := range []struct {
+		name         string
+		maxStatCount int
+		age          time.Duration
+	}{{"every file", fileCount, 0}, {"changing", maxCheckedLargeFiles, -time.Second}, {"idle", maxCheckedLargeFiles, time.Hour}} {
+		b.Run(test.name, func(b *testing.B) {
+			store.largeChecks.maxStatCount = test.maxStatCount
+			modTime := time.Now().Add(-test.age)
+			requireNoError(b, os.Chtimes(store.options.Directory, modTime, modTime))
+			store.CheckFiles()
+			for b.Loop() {
+				store.CheckFiles()
+			}
+		})
 	}
 }

@@ -3,7 +3,9 @@ package segment
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -98,6 +100,57 @@ func TestOnlyIntactCopiesCountAfterChangeOfDataFiles(t *testing.T) {
 			}
 		})
 	}
+}
+
+// countingFS counts the stat calls for large files, and the listings.
+type countingFS struct {
+	vfs.FS
+	statCount, listCount int
+}
+
+func (f *countingFS) Stat(name string) (vfs.FileInfo, error) {
+	if strings.HasSuffix(name, largeSuffix) {
+		f.statCount++
+	}
+	return f.FS.Stat(name)
+}
+
+func (f *countingFS) List(directory string) ([]string, error) {
+	f.listCount++
+	return f.FS.List(directory)
+}
+
+func TestCheckOfManyLargeFilesIsBoundedAndFindsEveryChange(t *testing.T) {
+	t.Parallel()
+	const limit, fileCount = 4, 20
+	filesystem := &countingFS{FS: vfs.Default}
+	options, bodies := makeOptions(filesystem), makeBodies(0, fileCount, testLargeBodyBytes)
+	options.Directory = t.TempDir()
+	store := openStore(t, options)
+	defer closeStore(t, store)
+	store.largeChecks.maxStatCount = limit
+	require.NoError(t, store.Put(bodies))
+	store.CheckFiles()
+	lastHour := time.Now().Add(-time.Hour)
+	require.NoError(t, os.Chtimes(options.Directory, lastHour, lastHour))
+	filesystem.statCount, filesystem.listCount = 0, 0
+	for range 3 {
+		store.CheckFiles()
+	}
+	require.Equal(t, []int{3 * limit, 1}, []int{filesystem.statCount, filesystem.listCount})
+
+	for index, value := range bodies {
+		change := []string{"removed", "truncated"}[index%2]
+		path, _, _ := locateBody(t, store, value)
+		require.NoError(t, dataFileChanges[change](path))
+	}
+	store.CheckFiles()
+	removed, _ := splitBodies(bodies, 2)
+	require.Zero(t, countCopies(store, removed), "one check finds every removal")
+	for range fileCount / limit {
+		store.CheckFiles()
+	}
+	require.Zero(t, countCopies(store, bodies))
 }
 
 func TestDamagedMarkerIsRewrittenOnlyForItsNode(t *testing.T) {

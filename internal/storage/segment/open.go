@@ -36,8 +36,8 @@ func Open(options Options) (*Store, error) {
 		index:       newIndex(),
 		segments:    make(map[uint32]*segmentUsage),
 		fixedFiles:  make(map[string]inode),
-		largeCopies: make(map[uint32]entry),
-		unreadable:  make(map[body.StorageID]bool),
+		largeCopies: make(map[uint32]entry), largeChecks: largeFileChecks{maxStatCount: maxCheckedLargeFiles},
+		unreadable: make(map[body.StorageID]bool),
 	}
 	s.markers.fileIDs = make(map[uint32]bool)
 	s.treeBuilds.slots = make(chan struct{}, maxTreeBuildCount)

@@ -51,6 +51,7 @@ type Store struct {
 	writes        writeMonitor
 	reads         readMonitor
 
+	largeChecks     largeFileChecks
 	waveMutex       sync.Mutex // held by ReadBatch while it has reads in progress
 	compactionMutex sync.Mutex
 	hasReserve      bool         // guarded by compactionMutex
