@@ -27,6 +27,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		export("control_free_bytes", "Free space on the filesystem of the data directory.", float64(usage.AvailBytes), nil)
 		export("control_filesystem_bytes", "Size of the filesystem of the data directory.", float64(usage.TotalBytes), nil)
 	}
+	export("control_background_share", "Fraction of their full rates at which scans, snapshots, scrubs, sweeps and moves run.", c.node.budget.ObserveShare(time.Now()), nil)
 	exportPlacement := func(status *adminapi.Status, state *root.State) {
 		export("cluster_placement_groups", "Placement groups.", float64(status.PlacementGroups.Total), nil)
 		export("cluster_degraded_placement_groups", "Placement groups with a member that is not up or not reconciled.", float64(status.PlacementGroups.Degraded), nil)

@@ -28,6 +28,7 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus/rpctransport"
 	"github.com/corvane/certkv/internal/control/index"
 	"github.com/corvane/certkv/internal/control/root"
+	"github.com/corvane/certkv/internal/platform/budget"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
@@ -50,6 +51,7 @@ type controlNode struct {
 	host     *consensus.Host
 	admin    *admin.Server
 	replicas *replicaSet
+	budget   *budget.Budget
 
 	// tenants, like Base.Maps, has the newest state from the local root replica or from any peer.
 	tenants             *clustermap.Tenants
@@ -133,8 +135,10 @@ func (n *controlNode) openReplicas() (err error) {
 	options := newHostOptions(n.options.DataDirectory, n.Identity, n.Logger)
 	cacheBytes := cmp.Or(n.options.CacheBytes, defaultCacheBytes)
 	options.Registerer, options.BlockCacheBytes, options.IsBlockCacheGrowing = n.Registry, cacheBytes/3, n.options.CacheBytes == 0
-	options.Throttle = pace.NewThrottle(runtime.GOMAXPROCS(0))
-	options.ScrubThrottle = pace.NewThrottle(runtime.GOMAXPROCS(0))
+	coreCount := runtime.GOMAXPROCS(0)
+	n.budget = &budget.Budget{ReadCoreTimes: budget.ReadCoreTimes}
+	options.Budget, options.Throttle = n.budget, pace.NewThrottle(coreCount)
+	options.BackgroundThrottle, options.UrgentThrottle = n.budget.NewThrottle(budget.Normal, coreCount), n.budget.NewThrottle(budget.Urgent, coreCount)
 	options.Transport = rpctransport.New(n.Client, func(nodeID uint32) (string, bool) {
 		address := n.Maps.Get().Nodes[nodeID].GetAddress()
 		if address == "" { // The map of an old disk lacks the voters that were added since.
@@ -146,11 +150,11 @@ func (n *controlNode) openReplicas() (err error) {
 		return err
 	}
 	n.Incarnations.NotifyReplaced(n.host.ForgetReports)
-	n.Core = NewCore(n.buildCoreConfig(cacheBytes / 3))
+	n.Core = NewCore(n.buildCoreConfig(cacheBytes/3, options.UrgentThrottle))
 	return nil
 }
 
-func (n *controlNode) buildCoreConfig(cacheBytes int64) CoreConfig {
+func (n *controlNode) buildCoreConfig(cacheBytes int64, scanThrottle *pace.Throttle) CoreConfig {
 	return CoreConfig{
 		Witness: witness.Options{
 			NodeID: n.Identity.NodeID, Incarnation: n.Incarnation, Maps: n.Maps, Client: n.Client, Problems: n.Router.Problems,
@@ -162,8 +166,7 @@ func (n *controlNode) buildCoreConfig(cacheBytes int64) CoreConfig {
 		Index: index.Options{
 			Host: n.host, Verifier: receipt.NewVerifier(n.Credentials.ListReceiptKeys()...),
 			Logger: n.Logger, Registerer: n.Registry, CacheBytes: cacheBytes,
-			// Scans have a share of their own, so that compactions cannot starve a repair.
-			Throttle: pace.NewThrottle(runtime.GOMAXPROCS(0)),
+			Budget: n.budget, ScanThrottle: scanThrottle, StandbyThrottle: pace.NewThrottle(runtime.GOMAXPROCS(0)),
 			SendWarmHeads: func(nodeID uint32, request *wire.LookupRequest) {
 				_ = wire.WarmHeads.Send(n.Client, n.Maps.Get().GetTarget(nodeID), request) // A loss only leaves a cache colder.
 			},
@@ -244,6 +247,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 func (n *controlNode) sendHeartbeats(ctx context.Context) {
 	n.Router.KeepRegistered(ctx, n.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {
 		n.reportDiskProblem()
+		n.budget.ObserveShare(time.Now())
 		request.Control = n.replicas.stats.Load()
 		return n.Incarnations.RecordHeartbeat
 	})

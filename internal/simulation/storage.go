@@ -149,7 +149,7 @@ func (s *storageProcess) runMaintenance() {
 		s.service.Reconciler.RunRestores(ctx)
 		s.service.Reconciler.RunDrops(ctx)
 		if s.store.Stats().ReclaimableBytes > 0 && s.drawChance(0.2) {
-			s.requireExplained(s.store.Compact(func(int) error { return nil }))
+			s.requireExplained(s.store.Compact(func(int, int) error { return nil }))
 		}
 	}
 }

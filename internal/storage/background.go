@@ -6,9 +6,9 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/routing"
+	"github.com/corvane/certkv/internal/platform/budget"
 	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/segment"
-	"github.com/corvane/certkv/internal/storage/throttle"
 )
 
 const (
@@ -16,7 +16,10 @@ const (
 	passWorkerCount = 3
 
 	compactionBytesPerSecond = 256 << 20
-	compactionRetryDelay     = 10 * time.Second
+	// relocationCostBytes is charged for the CPU time of each body, unless less than urgentFreeFraction of the disk is free.
+	relocationCostBytes  = 4 << 10
+	urgentFreeFraction   = 0.2
+	compactionRetryDelay = 10 * time.Second
 	// A collection deletes from every segment, so compaction waits for its end and copies each body once.
 	// It waits no longer than maxCompactionDelay, and not at all with less than minFreeFraction free.
 	maxCompactionDelay = 30 * time.Second
@@ -89,13 +92,17 @@ func newMaintenanceSchedule(now time.Time) *maintenanceSchedule {
 	return &maintenanceSchedule{lastCompactTime: now}
 }
 
+func hasLessFreeSpace(stats *segment.Stats, fraction float64) bool {
+	return float64(stats.FreeBytes) < fraction*float64(stats.CapacityBytes)
+}
+
 // isCompactionDue takes the number of bodies deleted since the node started.
 func (m *maintenanceSchedule) isCompactionDue(stats *segment.Stats, deletedCount int64, now time.Time) bool {
 	if deletedCount != m.deletedCount {
 		m.deletedCount, m.lastDeletionTime = deletedCount, now
 	}
 	isDue := stats.ReclaimableBytes > 0 && (now.Sub(m.lastDeletionTime) >= routing.HeartbeatInterval ||
-		now.Sub(m.lastCompactTime) >= maxCompactionDelay || float64(stats.FreeBytes) < minFreeFraction*float64(stats.CapacityBytes))
+		now.Sub(m.lastCompactTime) >= maxCompactionDelay || hasLessFreeSpace(stats, minFreeFraction))
 	if isDue || stats.ReclaimableBytes == 0 {
 		m.lastCompactTime = now
 	}
@@ -103,7 +110,7 @@ func (m *maintenanceSchedule) isCompactionDue(stats *segment.Stats, deletedCount
 }
 
 func (p *process) scheduleMaintenance(schedule *maintenanceSchedule, stats *segment.Stats, now time.Time) {
-	p.service.governor.UpdateShare(now, false) // learns the latency without background work
+	p.budget.ObserveShare(now)
 	if schedule.isCompactionDue(stats, p.service.Reconciler.Counters.DeletedBodies.Load(), now) {
 		p.compactionSignal.Notify()
 	}
@@ -112,8 +119,13 @@ func (p *process) scheduleMaintenance(schedule *maintenanceSchedule, stats *segm
 }
 
 func (p *process) compactSegments(ctx context.Context) {
-	limiter := throttle.Limiter{Governor: &p.service.governor, Clock: pace.SystemRuntime{}, GetBytesPerSecond: func() float64 { return compactionBytesPerSecond }}
-	err := p.store.Compact(func(byteCount int) error { return limiter.Wait(ctx, byteCount) })
+	limiter := budget.Limiter{Budget: p.budget, Clock: pace.SystemRuntime{}, GetBytesPerSecond: func() float64 { return compactionBytesPerSecond }}
+	err := p.store.Compact(func(byteCount, bodyCount int) error {
+		if hasLessFreeSpace(p.stats.Load(), urgentFreeFraction) {
+			return limiter.Wait(ctx, budget.Urgent, byteCount)
+		}
+		return limiter.Wait(ctx, budget.Normal, byteCount+bodyCount*relocationCostBytes)
+	})
 	if err != nil && ctx.Err() == nil {
 		p.Logger.Warn("compaction failed", "error", err)
 		pace.Sleep(ctx, compactionRetryDelay)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -10,6 +11,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/buffer"
+	"github.com/corvane/certkv/internal/storage/reconcile"
 	"github.com/corvane/certkv/internal/storage/segment"
 )
 
@@ -55,6 +57,11 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	if len(request.StorageIds)%body.StorageIDSize != 0 {
 		return nil, Attachments{}, rpc.Errorf(rpc.CodeInvalid, "storage_ids is %d bytes, expected a multiple of %d", len(request.StorageIds), body.StorageIDSize)
 	}
+	// The wait precedes the lookups, which a deferred request would otherwise repeat.
+	idCount := len(request.StorageIds) / body.StorageIDSize
+	if request.IsRepair && idCount > 0 && !s.admitRepair(ctx, body.StorageID(request.StorageIds), idCount*repairReadCostBytes) {
+		return &wire.FetchBodiesResponse{Sizes: slices.Repeat([]int32{wire.SizeDeferred}, idCount)}, Attachments{}, nil
+	}
 	startTime := s.config.Runtime.Now()
 	sizes, bodyCount, byteCount := s.planResponse(request.StorageIds)
 	for _, size := range sizes {
@@ -63,13 +70,8 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 		}
 	}
 	response := &wire.FetchBodiesResponse{Sizes: sizes}
-	if request.IsRepair && bodyCount > 0 && !s.sourceLimiter.TryWait(ctx, byteCount+bodyCount*repairReadCostBytes, maxRepairWait) {
-		for index, size := range sizes {
-			if size >= 0 {
-				sizes[index] = wire.SizeDeferred
-			}
-		}
-		return response, Attachments{}, nil
+	if request.IsRepair {
+		s.sourceLimiter.Charge(byteCount + (bodyCount-idCount)*repairReadCostBytes)
 	}
 	memory, err := s.acquireMemory(ctx, byteCount)
 	if err != nil {
@@ -90,13 +92,18 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 			attachments.Bodies, sizes[index] = append(attachments.Bodies, data), int32(len(data))
 		case request.IsRepair && len(attachments.Bodies)+len(batched) > 0 && !hasTime():
 			sizes[index] = wire.SizeDeferred
-			s.sourceLimiter.Refund(int(size) + repairReadCostBytes)
+			s.sourceLimiter.Charge(-int(size) - repairReadCostBytes)
 		default:
 			sizes[index] = s.attachBody(&attachments, getCacheKey(request, index), request.IsRepair)
 		}
 	}
 	s.recordFetch(&attachments, request.IsRepair, startTime)
 	return response, attachments, nil
+}
+
+// admitRepair waits for the budget of a fetch from the placement group of id.
+func (s *Service) admitRepair(ctx context.Context, id body.StorageID, costBytes int) bool {
+	return s.sourceLimiter.TryWait(ctx, reconcile.GetRepairPriority(s.config.Maps.Get(), id), costBytes, maxRepairWait)
 }
 
 // readBatch returns the small bodies among encodedIDs that it could read together, in a buffer of attachments.
@@ -117,14 +124,16 @@ func (s *Service) readBatch(attachments *Attachments, encodedIDs []byte, sizes [
 		content = append(content, data...)
 		bodies[id] = content[len(content)-len(data):]
 	})
-	s.sourceLimiter.Refund(max(len(bodies)-readCount, 0) * repairReadCostBytes)
+	s.sourceLimiter.Charge(min(readCount-len(bodies), 0) * repairReadCostBytes)
 	return bodies
 }
 
 func (s *Service) recordFetch(attachments *Attachments, isRepair bool, startTime time.Time) {
 	bodyCount, byteCount := len(attachments.Bodies), buffer.CountBytes(attachments.Bodies)
 	if !isRepair && bodyCount > 0 && byteCount <= maxTimedRequestBytes {
-		s.governor.Reads.Record(s.config.Runtime.Now().Sub(startTime))
+		s.config.Budget.RecordRead(s.config.Runtime.Now().Sub(startTime))
+	} else if !isRepair {
+		s.config.Budget.RecordRequests(1)
 	}
 	s.sentBodies.Add(int64(bodyCount))
 	s.sentBytes.Add(int64(byteCount))

@@ -58,7 +58,7 @@ func (p *process) registerMetrics() {
 			func() float64 { return float64(service.storeCounts[status].Load()) })
 	}
 	register("background_share", "Fraction of their configured rates at which repair, compaction and scrubbing run.", nil,
-		func() float64 { return service.governor.UpdateShare(time.Now(), false) })
+		func() float64 { return p.budget.ObserveShare(time.Now()) })
 	register("disk_failed", "1 if failed reads, writes or fsyncs have taken the disk out of service.", nil, func() float64 {
 		if p.stats.Load().Failure != nil {
 			return 1

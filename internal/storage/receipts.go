@@ -35,10 +35,13 @@ func (s *Service) StoreBodies(ctx context.Context, uploads []Upload) *wire.Store
 	}
 	// A batch of reverifications calls Put too, which fails if the disk is out of service.
 	err := s.config.Store.Put(bodies)
-	if err != nil {
+	switch {
+	case err != nil:
 		s.logFailure("cannot store bodies", err)
-	} else if len(bodies) > 0 && byteCount <= maxTimedRequestBytes {
-		s.governor.Writes.Record(s.config.Runtime.Now().Sub(startTime))
+	case len(bodies) > 0 && byteCount <= maxTimedRequestBytes:
+		s.config.Budget.RecordWrite(s.config.Runtime.Now().Sub(startTime))
+	default:
+		s.config.Budget.RecordRequests(1)
 	}
 	s.storedBytes.Add(int64(byteCount))
 	return &wire.StoreBodiesResponse{Results: s.signReceipts(uploads, results, err), MapEpoch: current.Epoch}

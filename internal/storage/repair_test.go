@@ -10,6 +10,8 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/budget"
+	"github.com/corvane/certkv/internal/storage/reconcile"
 	"github.com/corvane/certkv/internal/storage/segment"
 )
 
@@ -82,6 +84,20 @@ func TestRepairOfALastCopyDoesNotWaitForTheFence(t *testing.T) {
 	}
 }
 
+func TestRepairIsUrgentOnlyForALastCopy(t *testing.T) {
+	c := newTestCluster(t, 5)
+	c.setPlacement([]uint32{4, 2, 3}, []uint32{1})
+	for _, step := range []struct {
+		lostNodeID uint32
+		expected   budget.Priority
+	}{{1, budget.Normal}, {5, budget.Normal}, {3, budget.Urgent}} {
+		c.publishMap(func(next *clustermap.Map) {
+			next.Nodes[step.lostNodeID] = &wire.Node{Id: step.lostNodeID, State: wire.NodeState_NODE_STATE_DEAD}
+		})
+		require.Equal(t, step.expected, reconcile.GetRepairPriority(c.current, newBody(1, 1).StorageID), "after the loss of node %d", step.lostNodeID)
+	}
+}
+
 func TestPassWaitsForBusyGroupWithoutListingTheOthersAgain(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.putBodies(20, 100, 2, 3)
@@ -131,6 +147,27 @@ func TestUnreachableIndexGroupStopsDeletionButNotCopying(t *testing.T) {
 	for _, report := range node.exchangeHeartbeat(orders...).Reports {
 		require.False(t, report.IsComplete)
 	}
+
+	c.groups[highGroupID].isUnreachable = false
+	c.now = c.now.Add(time.Minute)
+	node.runDueBatches()
+	require.Equal(t, c.nodes[2].store.bodies, node.store.bodies)
+}
+
+func TestAuditListsNoOtherGroupUntilTheFailedOneAnswers(t *testing.T) {
+	c, garbage := newTestCluster(t, 3), newBody(100, 10)
+	node := c.nodes[1]
+	c.putBodies(100, 10, 2, 3)
+	c.storeCopies(garbage, c.current.Epoch, 1)
+	c.fence()
+	c.groups[highGroupID].isUnreachable = true
+	audit := &wire.ReconcileOrder{Prefix: c.current.PlacementGroups[0].Prefix, MinEpochFloor: c.current.EpochFloor}
+	for end := c.now.Add(time.Hour); c.now.Before(end); c.now = c.now.Add(time.Second) {
+		node.exchangeHeartbeat(audit)
+		node.runDueBatches()
+	}
+	require.Equal(t, 1, c.groups[lowGroupID].callCount)
+	require.Len(t, node.store.bodies, 50+1)
 
 	c.groups[highGroupID].isUnreachable = false
 	c.now = c.now.Add(time.Minute)

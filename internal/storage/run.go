@@ -21,6 +21,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/receipt"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/budget"
 	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/aio"
 	"github.com/corvane/certkv/internal/storage/historyfile"
@@ -57,6 +58,7 @@ type process struct {
 	watchdog      writeWatchdog
 	readWatchdog  readWatchdog
 	unregistered  unregisteredWriters
+	budget        *budget.Budget
 	// filesCheckedAt is the start of the last complete check of the data files.
 	filesCheckedAt atomic.Pointer[time.Time]
 
@@ -106,8 +108,9 @@ func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, 
 	p := &process{
 		Base: base, options: options, heartbeatSignal: node.NewSignal(), passSignal: node.NewSignal(), restoreSignal: node.NewSignal(),
 		dropSignal: node.NewSignal(), compactionSignal: node.NewSignal(), scrubSignal: node.NewSignal(),
+		budget: &budget.Budget{ReadCoreTimes: budget.ReadCoreTimes},
 	}
-	cpuThrottle := pace.NewThrottle(runtime.GOMAXPROCS(0))
+	cpuThrottle := p.budget.NewThrottle(budget.Normal, runtime.GOMAXPROCS(0))
 	storeOptions := segment.Options{
 		Directory: options.DataDirectory, ClusterID: base.Identity.ClusterID, NodeID: base.Identity.NodeID,
 		CapacityBytes: options.CapacityBytes, OnCorrupt: p.restoreCorruptCopy, Logger: base.Logger, CPUThrottle: cpuThrottle,
@@ -123,7 +126,7 @@ func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, 
 	p.service = NewService(ServiceConfig{
 		NodeID: base.Identity.NodeID, Incarnation: base.Incarnation, ReceiptKey: base.Credentials.ReceiptKey, Maps: base.Maps,
 		Store: p.store, AsyncStore: p.store, Lister: remote, Source: remote, Runtime: pace.SystemRuntime{}, Logger: base.Logger,
-		CacheBytes: cmp.Or(options.CacheBytes, DefaultCacheBytes), CPUThrottle: cpuThrottle, FetchOverdueMap: base.Router.FetchOverdueMap,
+		CacheBytes: cmp.Or(options.CacheBytes, DefaultCacheBytes), Budget: p.budget, CPUThrottle: cpuThrottle, FetchOverdueMap: base.Router.FetchOverdueMap,
 		History: watchedHistory{historyfile.Load(vfs.Default, options.DataDirectory, base.Logger), p.store, base.Router.Problems},
 	})
 	p.finishRequest = p.requestGate.RUnlock

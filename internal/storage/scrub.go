@@ -12,13 +12,14 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/corvane/certkv/internal/platform/budget"
 	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/reconcile"
 	"github.com/corvane/certkv/internal/storage/segment"
 )
 
 const (
-	// A scan of 900 GB takes 30 hours at this rate, and 10 days at the minimum share.
+	// A scan of 900 GB takes 30 hours at this rate, and 20 days at the minimum share.
 	scrubBytesPerSecond = 8 << 20
 	// The pause between scans is the reconcile interval, or defaultScrubPause if the settings have none.
 	defaultScrubPause = time.Hour
@@ -121,7 +122,7 @@ func (s *scrubber) recordCopy(ctx context.Context, result segment.ScrubResult) e
 	s.cursor = result.Cursor
 	s.budgetBytes -= float64(result.Size + reconcile.BodyOverheadBytes)
 	for s.budgetBytes < 0 && pace.Sleep(ctx, time.Second) {
-		s.budgetBytes += scrubBytesPerSecond * s.process.service.governor.UpdateShare(time.Now(), true)
+		s.budgetBytes += scrubBytesPerSecond * s.process.budget.UseShare(budget.Normal, time.Now())
 		if time.Since(s.lastSaveTime) >= scrubCursorSaveInterval {
 			s.saveCursor()
 		}

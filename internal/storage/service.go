@@ -14,12 +14,12 @@ import (
 	"github.com/corvane/certkv/internal/cluster/receipt"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/budget"
 	"github.com/corvane/certkv/internal/platform/chunkcache"
 	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/pin"
 	"github.com/corvane/certkv/internal/storage/reconcile"
 	"github.com/corvane/certkv/internal/storage/segment"
-	"github.com/corvane/certkv/internal/storage/throttle"
 )
 
 const (
@@ -45,7 +45,7 @@ type BodyStore interface {
 	Verify(id body.StorageID) (size int, err error)
 }
 
-// ServiceConfig holds the dependencies of a Service. All but AsyncStore, CacheBytes, CPUThrottle and FetchOverdueMap are required.
+// ServiceConfig holds the dependencies of a Service. All but AsyncStore, CacheBytes, Budget, CPUThrottle and FetchOverdueMap are required.
 type ServiceConfig struct {
 	NodeID      uint32
 	Incarnation uint64
@@ -59,6 +59,7 @@ type ServiceConfig struct {
 	Source      reconcile.BodySource
 	Runtime     reconcile.Runtime
 	Logger      *slog.Logger
+	Budget      *budget.Budget
 	CPUThrottle *pace.Throttle
 	// FetchOverdueMap asks the root leader for epoch, unless Maps reaches it soon.
 	FetchOverdueMap func(ctx context.Context, epoch uint64)
@@ -72,8 +73,7 @@ type Service struct {
 	signer        *receipt.Signer
 	cache         bodyCache
 	pins          pin.Table
-	governor      throttle.Governor
-	sourceLimiter *throttle.Limiter
+	sourceLimiter *budget.Limiter
 	// Large responses have their own budget, so that they cannot starve small ones.
 	smallResponseMemory, largeResponseMemory *semaphore.Weighted
 
@@ -96,8 +96,8 @@ func NewService(config ServiceConfig) *Service {
 	return service
 }
 
-func (s *Service) newRepairLimiter() *throttle.Limiter {
-	return &throttle.Limiter{Governor: &s.governor, Clock: s.config.Runtime, GetBytesPerSecond: func() float64 {
+func (s *Service) newRepairLimiter() *budget.Limiter {
+	return &budget.Limiter{Budget: s.config.Budget, Clock: s.config.Runtime, GetBytesPerSecond: func() float64 {
 		if rate := s.config.Maps.Get().Settings.GetRepairBytesPerSecond(); rate > 0 {
 			return float64(rate)
 		}

@@ -148,6 +148,7 @@ func (r *Replica) commitEntries(entries []protocol.Committed) ([]notification, e
 	} else {
 		err = commitBatch()
 	}
+	r.host.options.Budget.RecordRequests(proposalCount)
 	r.host.metrics.appliedEntries.Add(float64(proposalCount))
 	return notifications, err
 }

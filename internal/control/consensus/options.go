@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/corvane/certkv/internal/platform/budget"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
@@ -34,9 +35,13 @@ type Options struct {
 	WallClock  func() time.Time // the source of MedianTime samples; default: Runtime.Now
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	Throttle   *pace.Throttle // slows compactions and snapshots; default: none
-	// ScrubThrottle slows scrubs; default: none. It is separate, so that a scrub cannot starve compactions.
-	ScrubThrottle *pace.Throttle
+	// Throttle slows compactions. They must keep up with the writes, so it is no part of Budget. Default: none.
+	Throttle *pace.Throttle
+	// BackgroundThrottle slows snapshots and scrubs, and follows Budget. Default: none.
+	BackgroundThrottle *pace.Throttle
+	// UrgentThrottle replaces it while a group refuses requests until its scrub ends. Default: none.
+	UrgentThrottle *pace.Throttle
+	Budget         *budget.Budget
 
 	// TickInterval is the heartbeat interval (default 100 ms). An election starts after 5 ticks.
 	TickInterval       time.Duration

@@ -31,7 +31,7 @@ type RecordAudit interface {
 func (r *Replica) tickRebuild() {
 	s, voters := &r.scrub, r.Status().Membership.ListVoters()
 	if s.scannedIndex != 0 {
-		s.rebuildTick = max(s.rebuildTick, s.tickCount+digestTimeoutTicks) + 1 + digestTimeoutFactor
+		s.rebuildTick = max(s.rebuildTick, s.tickCount+digestTimeoutTicks) + 1 + r.getDigestTimeoutFactor()
 		return
 	}
 	index := s.digests.getOwnDigest().Index

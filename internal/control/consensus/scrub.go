@@ -8,7 +8,7 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
-// The log entries that start a scrub. An urgent one precedes a snapshot, and only Options.Throttle slows it.
+// The log entries that start a scrub. An urgent one precedes a snapshot, and only a throttle slows it.
 const (
 	scrubEntry       = "\x00scrub"
 	urgentScrubEntry = "\x00urgent-scrub"
@@ -159,7 +159,11 @@ func (r *Replica) runScrubTask() {
 		s.replaceScan(nil)
 		return
 	}
-	byteCount, isDone, err := s.scan.runStep(h.options.ScrubThrottle)
+	throttle := h.options.BackgroundThrottle
+	if r.HasDiverged() {
+		throttle = h.options.UrgentThrottle
+	}
+	byteCount, isDone, err := s.scan.runStep(throttle)
 	switch {
 	case isDone || err != nil:
 		r.completeScan(s.scan, err)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/consensustest"
+	"github.com/corvane/certkv/internal/platform/budget"
 )
 
 const (
@@ -205,6 +206,29 @@ func TestSnapshotDoesNotSpreadAWrongRecord(t *testing.T) {
 		c.replaceDisk(wrong, nil) // The operator decides.
 		c.requireIntactStores()
 	}
+}
+
+// The leader has its full budget, and the only other voter with a store takes 32 times as long for its scan.
+func TestSnapshotWaitsForAVoterWithTheSmallestBudget(t *testing.T) {
+	t.Parallel()
+	const stepDuration = time.Second
+	c, simulator := newScrubCluster(t, 3, func(options *consensus.Options) { options.Budget = &budget.Budget{} })
+	leader := c.waitForLeader(testGroup)
+	slow, replaced := c.listOthers(leader)[0], c.listOthers(leader)[1]
+	simulator.TaskDelay = func(nodeID uint32, name string) time.Duration {
+		switch {
+		case name != "scrub":
+			return 0
+		case nodeID == slow:
+			return stepDuration * (1 / budget.MinShare)
+		}
+		return stepDuration
+	}
+	c.overwriteRecord(leader)
+	c.replaceDisk(replaced, nil)
+	simulator.RunFor(4 * time.Minute)
+	require.Equal(t, []uint32{slow}, c.getReplica(leader).GetDamage().ConflictingNodes)
+	require.Zero(t, c.getState(replaced).count)
 }
 
 func TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica(t *testing.T) {

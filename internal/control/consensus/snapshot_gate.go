@@ -1,9 +1,12 @@
 package consensus
 
+import "slices"
+
 const (
 	// snapshotPermitTicks is how long one scrub permits snapshots to start.
 	snapshotPermitTicks = 100
-	// A leader waits for a second digest for digestTimeoutTicks, plus digestTimeoutFactor times its own scan.
+	// A leader waits for a second digest for digestTimeoutTicks, plus digestTimeoutFactor times what its own scan
+	// would take with the smallest budget.
 	digestTimeoutTicks  = 20
 	digestTimeoutFactor = 3
 )
@@ -38,23 +41,30 @@ func (s *scrubState) admitSnapshot(receiverID uint64, voters []uint64) bool {
 	return false
 }
 
+func (r *Replica) getDigestTimeoutFactor() uint64 {
+	return uint64(digestTimeoutFactor * r.host.options.Budget.GetMaxSlowdown())
+}
+
 func (r *Replica) tickSnapshotGate() {
 	s, gate := &r.scrub, &r.scrub.snapshotGate
 	if !gate.isWaiting {
 		return
 	}
 	if s.scannedIndex != 0 {
-		gate.deadlineTick += 1 + digestTimeoutFactor
+		gate.deadlineTick += 1 + r.getDigestTimeoutFactor()
 	}
 	voters, hasTimedOut := r.Status().Membership.ListVoters(), s.tickCount >= gate.deadlineTick
 	available := filterVoters(voters, func(id uint64) bool { return id != gate.receiverID && r.node.IsResponsive(id) })
 	isConfirmed := gate.appliedIndex != 0 && s.digests.isConfirmedAfter(gate.appliedIndex, voters)
+	ownIndex := s.digests.getOwnDigest().Index
+	hasAllDigests := gate.appliedIndex != 0 && ownIndex > gate.appliedIndex &&
+		!slices.ContainsFunc(available, func(id uint64) bool { return s.digests.latest[id].Index != ownIndex })
 	switch {
 	case !r.node.IsLeader():
 		gate.isWaiting = !hasTimedOut // The scrub survives a re-election.
 	case s.digests.hasBetterSender(available):
 		r.node.HandOverLeadership()
-	case isConfirmed || hasTimedOut || len(available) <= len(voters)/2:
+	case isConfirmed || hasAllDigests || hasTimedOut || len(available) <= len(voters)/2:
 		*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks}
 	case gate.appliedIndex == 0 && r.proposeScrub(urgentScrubEntry):
 		gate.appliedIndex = r.Status().AppliedIndex

@@ -139,6 +139,7 @@ type entryBatch struct {
 
 func (b *entryBatch) proposeEntry() {
 	g, count := b.committer.group, 0
+	startedAt := g.service.options.Runtime.Now()
 	for _, pending := range b.requests {
 		count += len(pending.commands)
 	}
@@ -158,6 +159,7 @@ func (b *entryBatch) proposeEntry() {
 			b.finish(result, err)
 			return
 		}
+		g.service.options.Budget.RecordWrite(g.service.options.Runtime.Now().Sub(startedAt))
 		g.recordCommit(func() { b.finish(result, nil) })
 	})
 	for _, command := range commands {

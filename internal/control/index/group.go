@@ -104,7 +104,7 @@ func serveSnapshot[R any](g *group, workers *workerPool, read func(*state.Snapsh
 		var response *R
 		err := g.machine.ReadSnapshot(func(s *state.Snapshot) (err error) {
 			if workers.isThrottled {
-				s.Work = g.service.options.Throttle.StartWork()
+				s.Work = g.service.options.ScanThrottle.StartWork()
 				defer s.Work.Pause()
 			}
 			response, err = read(s)

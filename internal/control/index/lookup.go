@@ -32,6 +32,7 @@ func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupRes
 		reply(nil, err)
 		return
 	}
+	s.options.Budget.RecordRequests(1)
 	s.metrics.lookups.Add(float64(len(request.Keys)))
 	g.load.recordReads(request.Keys)
 	g.sample.addKeys(request.Keys)
@@ -46,6 +47,7 @@ func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupRes
 
 // GetTerms serves wire.GetTerms.
 func (s *Service) GetTerms(_ *wire.Empty, reply func(*wire.GetTermsResponse, error)) {
+	s.options.Budget.RecordRequests(1)
 	terms := s.options.Host.AppendTerms(make([]consensus.ReplicaTerm, 0, 16))
 	messages := make([]wire.ReplicaTerm, len(terms))
 	response := &wire.GetTermsResponse{Replicas: make([]*wire.ReplicaTerm, len(terms))}
@@ -102,12 +104,14 @@ func (l *lookup) readCache(err error) {
 func (l *lookup) readDatabase(indexes []int) {
 	service, machine := l.group.service, l.group.machine
 	service.metrics.lookupMisses.Add(float64(len(indexes)))
+	startedAt := service.options.Runtime.Now()
 	service.lookupWorkers.submit(job{fail: l.fail, run: func() {
 		read, err := machine.LoadHeads(l.keys, l.response.Heads, indexes)
 		if err != nil {
 			l.fail(err)
 			return
 		}
+		service.options.Budget.RecordRead(service.options.Runtime.Now().Sub(startedAt))
 		machine.FillCache(&read, l.keys, l.response.Heads, indexes)
 		for _, index := range indexes {
 			l.resolveKey(&read, index)

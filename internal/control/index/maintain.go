@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/platform/budget"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// heads and of deleted tenants' heads to 16,000.
 	sweepInterval = 5 * time.Millisecond
 	purgeInterval = 4 * time.Millisecond
+	// sweepDurationPerKey is the time for a key at the highest of those rates.
+	sweepDurationPerKey = 20 * time.Microsecond
 
 	// A source cancels a move whose driver has been silent for this long. Writes wait while it is
 	// frozen; before that, only its change log grows.
@@ -100,11 +103,16 @@ func (m *maintainer) proposeMovePhase(move *wire.MoveProgress, phase wire.MovePh
 }
 
 func (m *maintainer) sweep(clock clocks.Reading) error {
-	batch := state.SweepBatch{Cursors: m.cursors}
+	batch, priority := state.SweepBatch{Cursors: m.cursors}, budget.Normal
 	err := m.group.machine.ReadSnapshot(func(s *state.Snapshot) error {
 		isUndecided, err := s.HasUndecidedKey(clock)
 		m.hasUndecidedKey.Store(isUndecided)
-		return errors.Join(err, batch.AddExpiredKeys(s, clock), batch.AddPriorityKeys(s, m.priority.takeTenants), batch.AddPurgedKeys(s, &m.group.machine.Tenants))
+		err = errors.Join(err, batch.AddExpiredKeys(s, clock))
+		expiredCount := len(batch.Keys)
+		if err = errors.Join(err, batch.AddPriorityKeys(s, m.priority.takeTenants)); len(batch.Keys) > expiredCount {
+			priority = budget.Urgent
+		}
+		return errors.Join(err, batch.AddPurgedKeys(s, &m.group.machine.Tenants))
 	})
 	if err != nil {
 		return err
@@ -130,10 +138,20 @@ func (m *maintainer) sweep(clock clocks.Reading) error {
 		}
 		m.isSweeping.Store(false)
 		if err == nil && batch.HasMoreExpired {
-			m.task.Schedule(sweepInterval)
+			m.task.Schedule(sweepInterval + m.computeSweepPause(priority, len(batch.Keys)))
 		} else if err == nil && batch.HasMorePurged {
-			m.task.Schedule(purgeInterval)
+			m.task.Schedule(purgeInterval + m.computeSweepPause(priority, len(batch.Keys)))
 		}
 	})
 	return nil
+}
+
+// computeSweepPause returns by how much the budget delays the next sweep. Sweeps keep twice the rate of the group's writes,
+// so that a backlog shrinks even if every write expires.
+func (m *maintainer) computeSweepPause(priority budget.Priority, keyCount int) time.Duration {
+	pause := m.group.service.options.Budget.ComputePause(priority, time.Duration(keyCount)*sweepDurationPerKey, m.runtime.Now())
+	if _, writesPerSecond := m.group.load.getRates(); 2*writesPerSecond*pause.Seconds() > float64(keyCount) {
+		return time.Duration(float64(keyCount) / (2 * writesPerSecond) * float64(time.Second))
+	}
+	return pause
 }

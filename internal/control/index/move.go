@@ -2,13 +2,18 @@ package index
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/platform/budget"
 )
+
+// importDurationPerKey is the time for a key of a move at its full rate.
+const importDurationPerKey = 50 * time.Microsecond
 
 // StepMove serves wire.StepMove.
 func (s *Service) StepMove(request *wire.StepMoveRequest, reply func(*wire.StepMoveResponse, error)) {
@@ -32,9 +37,22 @@ func (s *Service) StepMove(request *wire.StepMoveRequest, reply func(*wire.StepM
 			if state.IsPurging(response.GetProgress()) {
 				g.maintainer.task.Schedule(purgeInterval)
 			}
-			reply(response, err)
+			if pause := s.computeImportPause(request.Chunk); pause > 0 {
+				time.AfterFunc(pause, func() { reply(response, err) })
+			} else {
+				reply(response, err)
+			}
 		})
 	}})
+}
+
+// computeImportPause returns by how much the budget delays the next chunk. The change log is copied at full speed, because
+// writes wait for it.
+func (s *Service) computeImportPause(chunk *wire.MoveChunk) time.Duration {
+	if chunk == nil || !HasMoreHeads(chunk) {
+		return 0
+	}
+	return s.options.Budget.ComputePause(budget.Normal, time.Duration(len(chunk.Keys))*importDurationPerKey, s.options.Runtime.Now())
 }
 
 func checkMoveStep(step *wire.StepMoveRequest) error {

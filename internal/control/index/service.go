@@ -21,6 +21,7 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/platform/bootclock"
+	"github.com/corvane/certkv/internal/platform/budget"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -49,8 +50,10 @@ type Options struct {
 	IsHistoryVerified func() bool
 	// RecordCommit saves position outside the control nodes without blocking, and then calls done.
 	RecordCommit func(groupID uint32, position *wire.CommitPosition, done func())
-	// Throttle slows scans and the warming of caches.
-	Throttle *pace.Throttle
+	// Budget learns the latency of lookups and commits, and slows sweeps and moves.
+	Budget *budget.Budget
+	// ScanThrottle slows scans, and StandbyThrottle the warming of caches.
+	ScanThrottle, StandbyThrottle *pace.Throttle
 	// SendWarmHeads sends wire.WarmHeads without blocking.
 	SendWarmHeads func(nodeID uint32, request *wire.LookupRequest)
 	// FetchPeerHeads calls wire.ReadStoredHeads on another replica of the group without blocking, and then calls done.
@@ -97,7 +100,7 @@ func NewService(options Options) *Service {
 		options: options, metrics: newMetrics(options.Registerer),
 		lookupWorkers:   newWorkerPool(options.Runtime, "index lookup", lookupWorkerFactor*readWorkerCount, false),
 		commitWorkers:   newWorkerPool(options.Runtime, "index entry", readWorkerCount, false),
-		standbyThrottle: options.Throttle.DivideShare(standbyShareDivisor),
+		standbyThrottle: options.StandbyThrottle.DivideShare(standbyShareDivisor),
 		standbyWorkers:  newWorkerPool(options.Runtime, "index standby", 1, true),
 		listWorkers:     newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
 		listShares:      fairshare.NewPool(int64(readWorkerCount)),

@@ -11,6 +11,8 @@ import (
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/platform/budget"
 )
 
 const otherTenant = testTenant + 1
@@ -58,6 +60,51 @@ func TestBacklogOfExpiredKeysDelaysNoOtherTenant(t *testing.T) {
 
 	h.setClocks(firstGroup, 0)
 	require.Zero(t, h.getKeyCount(firstGroup), "the skipped keys are removed before group time goes back")
+}
+
+// loadBudget gives the service the budget of a node with requests, which is the smallest.
+func (h *harness) loadBudget() {
+	loaded := &budget.Budget{}
+	for range 100 {
+		loaded.RecordWrite(time.Millisecond)
+	}
+	require.InDelta(h.t, budget.MinShare, loaded.ObserveShare(h.runtime.now), 0)
+	h.service.options.Budget = loaded
+}
+
+func TestSweepOfABacklogFollowsTheBudget(t *testing.T) {
+	const keyCount = 8 * state.MaxSweepKeyCount
+	h := newHarness(t)
+	var writes []*wire.Write
+	for _, name := range makeKeyNames(keyCount) {
+		writes = append(writes, h.newExpiringPut(name, time.Minute))
+	}
+	h.commitAll(writes)
+	h.advanceClock(time.Minute - time.Second)
+	h.loadBudget()
+	for h.getKeyCount(firstGroup) == keyCount {
+		h.advanceClock(sweepInterval)
+	}
+	h.advanceClock(10 * sweepInterval)
+	require.EqualValues(t, keyCount-state.MaxSweepKeyCount, h.getKeyCount(firstGroup))
+	h.advanceClock(5 * time.Second)
+	require.Zero(t, h.getKeyCount(firstGroup))
+}
+
+func TestSweepsKeepTwiceTheRateOfWrites(t *testing.T) {
+	h := newHarness(t)
+	h.loadBudget()
+	g := h.service.getGroup(firstGroup)
+	g.load.writesPerSecond = 10_000
+	require.Equal(t, 25*time.Millisecond, g.maintainer.computeSweepPause(budget.Normal, 500))
+}
+
+func TestBudgetDelaysTheHeadsOfAMoveButNotItsChanges(t *testing.T) {
+	h := newHarness(t)
+	h.loadBudget()
+	keys := make([][]byte, 100)
+	require.Positive(t, h.service.computeImportPause(&wire.MoveChunk{Keys: keys, NextCursor: []byte{store.HeadPrefix}}))
+	require.Zero(t, h.service.computeImportPause(&wire.MoveChunk{Keys: keys, NextCursor: []byte{store.ChangePrefix}}))
 }
 
 func TestSearchByHashPassesKeysThatAwaitTheSweeper(t *testing.T) {

@@ -21,6 +21,7 @@ const (
 // all cores are busy. A nil Throttle never pauses. See journal/background-work.md.
 type Throttle struct {
 	coreCount float64
+	getShare  func(now time.Time) float64 // the fraction of coreCount, or nil
 	now       func() time.Time
 	sleep     func(time.Duration)
 
@@ -34,12 +35,19 @@ func NewThrottle(coreCount int) *Throttle {
 	return &Throttle{coreCount: backgroundShare * float64(coreCount), now: time.Now, sleep: time.Sleep}
 }
 
+// NewScaledThrottle is NewThrottle with only the fraction of its cores that getShare returns.
+func NewScaledThrottle(coreCount int, getShare func(now time.Time) float64) *Throttle {
+	throttle := NewThrottle(coreCount)
+	throttle.getShare = getShare
+	return throttle
+}
+
 // DivideShare returns a separate Throttle whose share is that of t divided by divisor.
 func (t *Throttle) DivideShare(divisor float64) *Throttle {
 	if t == nil {
 		return nil
 	}
-	return &Throttle{coreCount: t.coreCount / divisor, now: t.now, sleep: t.sleep}
+	return &Throttle{coreCount: t.coreCount / divisor, getShare: t.getShare, now: t.now, sleep: t.sleep}
 }
 
 // Work is one goroutine's use of a Throttle. The zero Work never pauses.
@@ -86,6 +94,10 @@ func (t *Throttle) chargeSlice(start time.Time) (delay time.Duration) {
 	if earliest := now.Add(-charged - minPause); t.resumeAt.Before(earliest) {
 		t.resumeAt = earliest
 	}
-	t.resumeAt = t.resumeAt.Add(time.Duration(float64(charged) / t.coreCount))
+	coreCount := t.coreCount
+	if t.getShare != nil {
+		coreCount *= t.getShare(now)
+	}
+	t.resumeAt = t.resumeAt.Add(time.Duration(float64(charged) / coreCount))
 	return t.resumeAt.Sub(now)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/budget"
 	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/pin"
 	"github.com/corvane/certkv/internal/storage/segment"
@@ -72,7 +73,7 @@ type Config struct {
 	Source  BodySource
 	Runtime Runtime
 	// Throttle blocks until the node may pull byteCount bytes.
-	Throttle func(ctx context.Context, byteCount int) error
+	Throttle func(ctx context.Context, priority budget.Priority, byteCount int) error
 	// CPUThrottle slows the comparison of lists.
 	CPUThrottle *pace.Throttle
 	Logger      *slog.Logger

@@ -50,6 +50,24 @@ type groupAnswer struct {
 	snapshot          ReplicaResponse
 }
 
+func getListTimeout(passes []*pass) time.Duration {
+	doublingCount := maxListDoublings
+	for _, current := range passes {
+		doublingCount = min(doublingCount, current.failureCount)
+	}
+	return minListTimeout << doublingCount
+}
+
+// isAwaitedGroupFailing asks for one prefix, if all passes await a group. Until it answers, no list could be complete.
+func (r *Reconciler) isAwaitedGroupFailing(ctx context.Context, passes []*pass, epochFloor uint64) bool {
+	current, groupID := r.config.GetMap(), passes[0].failedGroupID
+	if current.Groups[groupID] == nil || slices.ContainsFunc(passes, func(other *pass) bool { return other.failedGroupID == 0 }) {
+		return false
+	}
+	nodeIDs := current.OrderReplicaNodes(groupID, r.drawRotation())
+	return len(r.queryGroup(ctx, groupID, nodeIDs, []body.Prefix{passes[0].order.prefix}, listQuery{epochFloor: epochFloor}, getListTimeout(passes))) == 0
+}
+
 // listReferences returns one list per pass, and the replicas that answered, none of which is in excluded.
 // A group that does not answer leaves the lists incomplete.
 func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, query listQuery, excluded replicaSet) ([]referenceList, replicaSet) {
@@ -58,11 +76,7 @@ func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, query l
 		lists[index].pass = current
 	}
 	selector := &replicaSelector{rotation: r.drawRotation(), isShared: query.minSharedFloor != 0, excluded: excluded, answered: replicaSet{}}
-	doublingCount := maxListDoublings
-	for _, current := range passes {
-		doublingCount = min(doublingCount, current.failureCount)
-	}
-	timeout := minListTimeout << doublingCount
+	timeout := getListTimeout(passes)
 	for relistCount := 0; ; relistCount++ {
 		var prefixes []body.Prefix
 		var incomplete []*referenceList

@@ -19,6 +19,8 @@ type pass struct {
 	order *order // its prefix and isCollection are constant; the rest is guarded by Reconciler.mutex
 	// failureCount is that of the order when the pass started.
 	failureCount int
+	// failedGroupID is an index group that has not answered, or 0. At the start, it is that of order.getAwaitedGroup.
+	failedGroupID uint32
 	// minSharedFloor is the result of getMinSharedFloor.
 	minSharedFloor uint64
 	// epochFloor is that of the batch, or the lower one under which another member started a shared scan.
@@ -44,8 +46,13 @@ func (p *pass) buildReport() *wire.ReconcileReport {
 // read before any list, and stays fixed.
 func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor uint64) (weight int64) {
 	query := listQuery{epochFloor, combineSharedFloors(passes)}
+	if r.isAwaitedGroupFailing(ctx, passes, epochFloor) {
+		return 0
+	}
 	lists, answered := r.listReferences(ctx, passes, query, nil)
+	failedGroupID := answered.findAbsentGroup(r.config.GetMap())
 	for index, current := range passes {
+		current.failedGroupID = failedGroupID
 		current.missing = r.selectMissing(current, lists[index].references)
 		weight += int64(len(lists[index].references))*referenceWeight + sumSizes(current.missing)
 	}

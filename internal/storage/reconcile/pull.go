@@ -88,8 +88,9 @@ func (r *Reconciler) pullChunk(ctx context.Context, shared *pull, pending []refe
 		if len(candidates) == 0 {
 			return ctx.Err()
 		}
+		priority := GetRepairPriority(r.config.GetMap(), pending[0].id)
 		if !isAdmitted {
-			if err := r.config.Throttle(ctx, computeCost(pending)); err != nil {
+			if err := r.config.Throttle(ctx, priority, computeCost(pending)); err != nil {
 				return err
 			}
 			isAdmitted = true
@@ -101,7 +102,7 @@ func (r *Reconciler) pullChunk(ctx context.Context, shared *pull, pending []refe
 		}
 		// The sizes of a restore are only estimates.
 		if excessBytes := result.byteCount - int(sumSizes(pending)-sumSizes(result.remaining)); excessBytes > 0 {
-			if err := r.config.Throttle(ctx, excessBytes); err != nil {
+			if err := r.config.Throttle(ctx, priority, excessBytes); err != nil {
 				return err
 			}
 		}

@@ -54,6 +54,8 @@ type order struct {
 	hasPulled     bool   // a pass below minEpochFloor left nothing to pull
 	isCollected   bool   // a collection is done
 	isReporting   bool   // done, but the root group has not received the report
+	// failedGroupID is an index group whose failure was all that kept the last pass from completing, or 0.
+	failedGroupID uint32
 }
 
 // Reconciler carries out the root group's orders. It is safe for concurrent use.
@@ -133,6 +135,15 @@ func (o *order) getFenceWait(current *clustermap.Map) time.Duration {
 	}
 }
 
+// getAwaitedGroup returns the index group that must answer before an audit lists the others again, or 0. Other orders do not
+// wait, because the group's ranges may have a new owner, and the next audit is too late for them.
+func (o *order) getAwaitedGroup() uint32 {
+	if o.isRepair || o.isShared {
+		return 0
+	}
+	return o.failedGroupID
+}
+
 func (o *order) isDue(now time.Time, current *clustermap.Map) bool {
 	switch {
 	case o.isReporting, o.isCollected, o.isCollection && current.EpochFloor < o.minEpochFloor:
@@ -169,7 +180,7 @@ func (r *Reconciler) ClaimBatch() *Batch {
 			candidate.isDue(now, current) && r.tryClaim(candidate.prefix) {
 			passes = append(passes, &pass{
 				order: candidate, failureCount: candidate.failureCount, epochFloor: current.EpochFloor,
-				minSharedFloor: r.getMinSharedFloor(candidate, current),
+				minSharedFloor: r.getMinSharedFloor(candidate, current), failedGroupID: candidate.getAwaitedGroup(),
 			})
 		}
 	}
@@ -244,7 +255,10 @@ func (r *Reconciler) recordPass(finished *pass) {
 		r.outbox.addReport(finished.buildReport())
 	}
 	r.Counters.MissingBodies.Add(int64(len(finished.missing)))
-	progress.attemptFloor = finished.epochFloor
+	progress.attemptFloor, progress.failedGroupID = finished.epochFloor, 0
+	if !finished.isComplete && len(finished.missing) == 0 {
+		progress.failedGroupID = finished.failedGroupID
+	}
 	if finished.isComplete && len(finished.missing) == 0 {
 		r.Counters.DonePasses.Add(1)
 		progress.hasPulled, progress.isReporting, progress.failureCount = true, finished.epochFloor >= progress.minEpochFloor, 0

@@ -13,6 +13,16 @@ import (
 // replicaSet maps the id of an index group to the ids of nodes that hold its replicas.
 type replicaSet map[uint32][]uint32
 
+// findAbsentGroup returns an index group of current that has no replica in the set, or 0.
+func (s replicaSet) findAbsentGroup(current *clustermap.Map) uint32 {
+	for _, groupID := range current.ListIndexGroups() {
+		if len(s[groupID]) == 0 {
+			return groupID
+		}
+	}
+	return 0
+}
+
 // replicaSelector chooses the replicas of one listReferences call.
 type replicaSelector struct {
 	rotation uint32 // spreads the scans over the replicas

@@ -6,6 +6,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/budget"
 )
 
 // sourcePolicy selects the nodes that a pull may ask.
@@ -41,4 +42,14 @@ func (r *Reconciler) listSources(id body.StorageID, policy sourcePolicy, exclude
 		return healthy
 	}
 	return unhealthy
+}
+
+// GetRepairPriority is budget.Urgent if the placement group of id has lost all but one of its copies.
+func GetRepairPriority(current *clustermap.Map, id body.StorageID) budget.Priority {
+	group := current.FindPlacementGroup(id)
+	absentIDs := slices.DeleteFunc(slices.Concat(group.GetMembers(), group.GetPreviousMembers()), current.IsUp)
+	if len(absentIDs) >= body.Replication.MemberCount-1 {
+		return budget.Urgent
+	}
+	return budget.Normal
 }

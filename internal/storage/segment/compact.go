@@ -74,13 +74,13 @@ func planCompaction(candidates []candidate, stats Stats, spareBytes, segmentByte
 }
 
 // Compact rewrites sparse segments, the active one included, and deletes them and replaced large files. It calls throttle,
-// if not nil, before it copies each chunk of byteCount bytes. throttle may sleep; its error stops
+// if not nil, before it copies each chunk of bodies. throttle may sleep; its error stops
 // the compaction and is returned.
 //
 // Live copies go through the ordinary group commit. A segment is removed only when the index has
 // no copy in it, so a crash or an error at any step leaves at worst a duplicate. Compact ends
 // at a segment with unreadable copies, which stays until they are replaced, deleted or readable.
-func (s *Store) Compact(throttle func(byteCount int) error) error {
+func (s *Store) Compact(throttle func(byteCount, bodyCount int) error) error {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
 	defer s.allocateReserve()
@@ -142,12 +142,12 @@ func selectFileEntries(entries []entry, fileID uint32) []entry {
 	return entries[start:end]
 }
 
-func (s *Store) compactSegment(fileID uint32, entries []entry, throttle func(byteCount int) error) error {
+func (s *Store) compactSegment(fileID uint32, entries []entry, throttle func(byteCount, bodyCount int) error) error {
 	for len(entries) > 0 {
 		run, byteCount := scanRunLimits.selectRun(entries)
 		entries = entries[len(run):]
 		if throttle != nil {
-			if err := throttle(byteCount); err != nil {
+			if err := throttle(byteCount, len(run)); err != nil {
 				return err
 			}
 		}

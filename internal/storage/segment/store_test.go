@@ -117,7 +117,7 @@ func TestCloseInterruptsCompaction(t *testing.T) {
 	requireNoError(t, store.Put(bodies))
 	_, deleted := splitBodies(bodies, 4)
 	deleteBodies(t, store, deleted)
-	requireErrorIs(t, store.Compact(func(int) error { return store.Close() }), ErrClosed)
+	requireErrorIs(t, store.Compact(func(int, int) error { return store.Close() }), ErrClosed)
 
 	_, readErr := store.Read(bodies[0].StorageID)
 	_, deleteErr := store.Delete(getHashes(bodies))

@@ -1,4 +1,4 @@
-package throttle
+package budget
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// minRateShare is above MinShare, because transfers cost little CPU time, and repair must finish within its targets.
+	minRateShare  = 1.0 / 16
 	burstDuration = 50 * time.Millisecond
 	// maxSleep bounds how late a waiting caller notices a new rate.
 	maxSleep = 250 * time.Millisecond
@@ -20,10 +22,10 @@ type Clock interface {
 	Sleep(ctx context.Context, duration time.Duration) bool
 }
 
-// Limiter admits bytes at the Governor's share of a configured rate. It admits a request of any size
+// Limiter admits bytes at the Budget's share of a configured rate. It admits a request of any size
 // once the earlier ones are paid for, so a body larger than one second's budget still passes.
 type Limiter struct {
-	Governor          *Governor
+	Budget            *Budget
 	Clock             Clock
 	GetBytesPerSecond func() float64 // positive
 
@@ -33,15 +35,15 @@ type Limiter struct {
 }
 
 // Wait blocks until byteCount bytes are admitted or ctx ends.
-func (l *Limiter) Wait(ctx context.Context, byteCount int) error {
-	l.TryWait(ctx, byteCount, math.MaxInt64)
+func (l *Limiter) Wait(ctx context.Context, priority Priority, byteCount int) error {
+	l.TryWait(ctx, priority, byteCount, math.MaxInt64)
 	return ctx.Err()
 }
 
 // TryWait reports whether byteCount bytes were admitted within about timeout, and before ctx ended.
-func (l *Limiter) TryWait(ctx context.Context, byteCount int, timeout time.Duration) bool {
+func (l *Limiter) TryWait(ctx context.Context, priority Priority, byteCount int, timeout time.Duration) bool {
 	for {
-		delay := l.tryAdmit(l.Clock.Now(), byteCount)
+		delay := l.tryAdmit(l.Clock.Now(), priority, byteCount)
 		if delay == 0 {
 			return true
 		}
@@ -52,24 +54,29 @@ func (l *Limiter) TryWait(ctx context.Context, byteCount int, timeout time.Durat
 	}
 }
 
-// Refund returns admitted bytes that were not used.
-func (l *Limiter) Refund(byteCount int) {
+// Charge corrects the estimate with which work was admitted. A negative byteCount is a refund.
+func (l *Limiter) Charge(byteCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.debtBytes -= float64(byteCount)
+	l.debtBytes += float64(byteCount)
 }
 
 // tryAdmit returns 0 if it admitted byteCount bytes, and otherwise the time until the next attempt.
-func (l *Limiter) tryAdmit(now time.Time, byteCount int) time.Duration {
-	rate := l.GetBytesPerSecond() * l.Governor.UpdateShare(now, true)
+func (l *Limiter) tryAdmit(now time.Time, priority Priority, byteCount int) time.Duration {
+	rate := l.GetBytesPerSecond() * max(l.Budget.UseShare(priority, now), minRateShare)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if elapsed := now.Sub(l.lastRefill); elapsed > 0 {
 		l.debtBytes = max(l.debtBytes-rate*elapsed.Seconds(), -rate*burstDuration.Seconds())
 		l.lastRefill = now
 	}
-	if l.debtBytes > 0 {
-		return time.Millisecond + time.Duration(min(l.debtBytes/rate, maxSleep.Seconds())*float64(time.Second))
+	// Urgent work may run ahead by a burst, so it passes the normal work that waits.
+	excessBytes := l.debtBytes
+	if priority == Urgent {
+		excessBytes -= rate * burstDuration.Seconds()
+	}
+	if excessBytes > 0 {
+		return time.Millisecond + time.Duration(min(excessBytes/rate, maxSleep.Seconds())*float64(time.Second))
 	}
 	l.debtBytes += float64(byteCount)
 	return 0

@@ -1,0 +1,117 @@
+package budget
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testNode drives a Budget in virtual time.
+type testNode struct {
+	Budget
+	now time.Time
+}
+
+func newTestNode() *testNode { return &testNode{now: time.Unix(1e9, 0)} }
+
+func (n *testNode) recordWrites(latency time.Duration) {
+	for range 100 {
+		n.RecordWrite(latency)
+	}
+}
+
+func (n *testNode) serveWithoutWork(latency time.Duration) {
+	for range 10 {
+		n.recordWrites(latency)
+		n.now = n.now.Add(idleUpdateInterval)
+		n.ObserveShare(n.now)
+	}
+}
+
+// runWork returns the mean and the last share of count updates, in which getLatency gives the latency for the share.
+func (n *testNode) runWork(count int, getLatency func(share float64) time.Duration) (meanShare, share float64) {
+	share = n.UseShare(Normal, n.now)
+	for range count {
+		n.recordWrites(getLatency(share))
+		n.now = n.now.Add(updateInterval)
+		share = n.UseShare(Normal, n.now)
+		meanShare += share / float64(count)
+	}
+	return meanShare, share
+}
+
+func (n *testNode) runWorkAt(count int, latency time.Duration) (share float64) {
+	_, share = n.runWork(count, func(float64) time.Duration { return latency })
+	return share
+}
+
+func TestShareFallsToTheMinimumAndRecovers(t *testing.T) {
+	node := newTestNode()
+	node.serveWithoutWork(2 * time.Millisecond)
+	require.InDelta(t, 1, node.runWorkAt(20, 2200*time.Microsecond), 0)
+	require.InDelta(t, MinShare, node.runWorkAt(10, 20*time.Millisecond), 0)
+	require.InDelta(t, 1, node.runWorkAt(20, 2*time.Millisecond), 0)
+	node.serveWithoutWork(50 * time.Millisecond)
+	require.InDelta(t, 1, node.runWorkAt(20, 50*time.Millisecond), 0, "latency that background work did not cause")
+}
+
+func TestWorkBeginsAtTheMinimumOnlyOnANodeWithRequests(t *testing.T) {
+	node := newTestNode()
+	node.serveWithoutWork(time.Millisecond)
+	require.InDelta(t, MinShare, node.ObserveShare(node.now), 0)
+	require.InDelta(t, 1, node.UseShare(Normal, node.now.Add(idleUpdateInterval)), 0)
+}
+
+func TestBaselineDoesNotAcceptTheDelayThatWorkCauses(t *testing.T) {
+	node := newTestNode()
+	node.serveWithoutWork(10 * time.Millisecond)
+	getLatency := func(share float64) time.Duration { return time.Duration((10 + 20*share) * float64(time.Millisecond)) }
+	firstShare, _ := node.runWork(100, getLatency)
+	node.runWork(10_000, getLatency)
+	laterShare, _ := node.runWork(100, getLatency)
+	require.Less(t, firstShare, 0.25)
+	require.InDelta(t, firstShare, laterShare, 0.03)
+}
+
+func TestBaselineAcceptsALoadThatRoseDuringTheWork(t *testing.T) {
+	node := newTestNode()
+	node.serveWithoutWork(2 * time.Millisecond)
+	require.InDelta(t, 1, node.runWorkAt(400, 20*time.Millisecond), 0)
+}
+
+func TestBusyCoresLowerTheShareOnlyOfANodeWithRequests(t *testing.T) {
+	node, idleFraction := newTestNode(), 0.5
+	var times CoreTimes
+	node.ReadCoreTimes = func() CoreTimes {
+		times = CoreTimes{times.Idle + idleFraction, times.Total + 1}
+		return times
+	}
+	require.InDelta(t, 1, node.runWorkAt(20, time.Millisecond), 0)
+	idleFraction = 0.1
+	require.InDelta(t, MinShare, node.runWorkAt(5, time.Millisecond), 0)
+	for range 5 {
+		node.now = node.now.Add(updateInterval)
+		node.UseShare(Normal, node.now)
+	}
+	require.InDelta(t, 1, node.UseShare(Normal, node.now), 0)
+}
+
+func TestUrgentWorkKeepsMoreAndDisplacesNormalWork(t *testing.T) {
+	node := newTestNode()
+	node.serveWithoutWork(time.Millisecond)
+	require.InDelta(t, MinUrgentShare, node.UseShare(Urgent, node.now), 0)
+	require.InDelta(t, MinShare, node.UseShare(Normal, node.now), 0)
+	share := node.runWorkAt(12, time.Millisecond)
+	require.Greater(t, share, MinUrgentShare)
+	require.InDelta(t, share, node.UseShare(Urgent, node.now), 0)
+	require.InDelta(t, share*displacedFraction, node.UseShare(Normal, node.now), 0)
+}
+
+func TestPauseStretchesWorkToItsShare(t *testing.T) {
+	node := newTestNode()
+	require.Zero(t, node.ComputePause(Normal, time.Second, node.now))
+	node.serveWithoutWork(time.Millisecond)
+	require.Equal(t, 31*time.Second, node.ComputePause(Normal, time.Second, node.now))
+	require.Zero(t, (*Budget)(nil).ComputePause(Normal, time.Second, node.now))
+}
