@@ -27,7 +27,7 @@ const (
 	// After reading for this long, a repair fetch defers its remaining bodies, so that it does not time out on a slow disk.
 	maxRepairReadDuration = 500 * time.Millisecond
 	// repairReadCostBytes is charged for each disk operation of a repair. Small bodies would otherwise take all of a disk's
-	// operations, even at the minimum rate. See journal/repair-rate.md.
+	// operations, even at the minimum rate.
 	repairReadCostBytes = 16 << 10
 )
 

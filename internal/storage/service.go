@@ -24,7 +24,7 @@ import (
 
 const (
 	// DefaultRepairBytesPerSecond limits repair into a node, and repair out of it, unless the settings
-	// give another rate. See journal/repair-rate.md.
+	// give another rate.
 	DefaultRepairBytesPerSecond = 256 << 20
 
 	// The latency of a larger request depends on its size, and so does not show contention.

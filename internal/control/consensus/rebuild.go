@@ -11,7 +11,7 @@ import (
 const rebuildEntry = "\x00rebuild"
 
 // DerivedRecords describes the records that a state machine can compute from its other, primary records. A damaged
-// leader can make them wrong on every replica, where no snapshot repairs them. See journal/replica-integrity.md.
+// leader can make them wrong on every replica, where no snapshot repairs them.
 type DerivedRecords interface {
 	// StartAudit follows a Commit. The audit receives all records of that state.
 	StartAudit() RecordAudit

@@ -25,7 +25,7 @@ const (
 
 // scrubState is a replica's part in the scrubs of its group. The leader appends a scrub entry. Each replica scans
 // its store as of that entry, sends the digest to all members, and decides from theirs whether to replace its store.
-// See journal/replica-integrity.md.
+// Replicas that have applied the same entries must therefore have identical records.
 type scrubState struct {
 	// Guarded by Host.mutex.
 	tickCount      uint64

@@ -20,7 +20,7 @@ const (
 	maxPendingBytes = 32 << 20
 
 	// An entry costs a log sync on every voter, so a commit request counts as this many requests for pacing.
-	// That bounds the entries of many gateways that are not paced themselves. See journal/write-rounds.md.
+	// That bounds the entries of many gateways that are not paced themselves.
 	commitRequestWeight = 3
 	// An entry of fullWriteCount writes gains little from more, and does not wait.
 	fullWriteCount = 256

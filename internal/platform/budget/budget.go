@@ -1,5 +1,5 @@
 // Package budget divides a node's capacity between its requests and its background work: repair, scans, snapshots, scrubs,
-// compaction of bodies, expiry, purges and moves. Raft and requests never wait for it. See journal/background-budget.md.
+// compaction of bodies, expiry, purges and moves. Raft and requests never wait for it.
 package budget
 
 import (

@@ -18,7 +18,7 @@ const (
 
 // Throttle limits the background work that uses it to a quarter of the cores, in short slices. The Go
 // scheduler has no priorities: it preempts a goroutine only after 10 ms, and polls the network no sooner while
-// all cores are busy. A nil Throttle never pauses. See journal/background-work.md.
+// all cores are busy. A nil Throttle never pauses.
 type Throttle struct {
 	coreCount float64
 	getShare  func(now time.Time) float64 // the fraction of coreCount, or nil
