@@ -45,9 +45,9 @@ type Client struct {
 	mutex       sync.RWMutex
 	connections map[connectionKey]*clientConnection
 	isClosed    bool
-	// relays has an entry, which may be zero, for each node with a running maintainRelay.
+	// relays has an entry, which may be zero, for each node whose relay is being selected or maintained.
 	relays              map[uint32]Target
-	startRelaySelection func(Target) // nil before EnableRelays
+	startRelaySelection func(target Target, hasDialFailed bool) // nil before EnableRelays
 
 	// controlAddresses maps a control node's id to the address at which it last completed a handshake.
 	controlAddresses sync.Map

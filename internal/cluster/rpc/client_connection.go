@@ -35,6 +35,7 @@ type clientConnection struct {
 	wasUsed   atomic.Bool
 	// newestAnsweredID is the highest call id of a response.
 	newestAnsweredID atomic.Uint32
+	responseCount    atomic.Uint64
 
 	mutex      sync.Mutex
 	socket     *secureSocket
@@ -102,6 +103,7 @@ func (c *clientConnection) readResponses(socket *secureSocket) error {
 		if err != nil {
 			return err
 		}
+		c.responseCount.Add(1)
 		attachment.remainingBytes = frame.attachmentSize
 		if !c.hasAnswerAfter(frame.callID) {
 			c.newestAnsweredID.Store(frame.callID)

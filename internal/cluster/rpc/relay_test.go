@@ -86,3 +86,36 @@ func TestRelayCarriesCallsWhileTheDirectLinkIsDown(t *testing.T) {
 	secondServer.Close()
 	waitForResponse("with only the direct link")
 }
+
+// A listener that never accepts is like a link that drops packets, except that no timeout of the kernel reveals it.
+func TestSuspectedLinkIsRelayedBeforeItsDialFails(t *testing.T) {
+	f := startServer(t, func(context.Context, *rpc.Incoming, *wire.Span) (*wire.Span, error) { return &wire.Span{}, nil })
+	_, relay := startRelay(t, f, "relay", f.target.Address)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	target, client := rpc.Target{Address: silent.Addr().String(), NodeID: f.target.NodeID}, newClient(t, f.authority, credentials.RoleGateway)
+	client.EnableRelays(t.Context(), func(context.Context, rpc.Target) []rpc.Target { return []rpc.Target{relay} })
+
+	client.SuspectLink(target) // No call has dialed it.
+	require.Eventually(t, func() bool { return client.IsRelayed(target.NodeID) }, relayTestTimeout, relayPollInterval)
+	_, err = echo.Call(t.Context(), client, target, &wire.Span{})
+	require.NoError(t, err)
+}
+
+func TestSuspectedLinkThatAnswersIsKept(t *testing.T) {
+	f := startServer(t, func(context.Context, *rpc.Incoming, *wire.Span) (*wire.Span, error) { return &wire.Span{}, nil })
+	_, relay := startRelay(t, f, "relay", f.target.Address)
+	client := newClient(t, f.authority, credentials.RoleGateway)
+	var searchCount atomic.Int64
+	client.EnableRelays(t.Context(), func(context.Context, rpc.Target) []rpc.Target {
+		searchCount.Add(1)
+		_, _ = echo.Call(t.Context(), client, f.target, &wire.Span{}) // a response during the search
+		return []rpc.Target{relay}
+	})
+	for deadline := time.Now().Add(relayTestTimeout); searchCount.Load() < 2; time.Sleep(relayPollInterval) {
+		client.SuspectLink(f.target)
+		require.False(t, client.IsRelayed(f.target.NodeID))
+		require.True(t, time.Now().Before(deadline))
+	}
+}

@@ -71,7 +71,7 @@ type Cluster struct {
 	// HeldCounts has the number of HoldBody requests with a duration, and ReleasedCounts of those without, by node id.
 	HeldCounts, ReleasedCounts [7]int
 	OnAdmin                    func(*wire.AdminRequest) (*wire.AdminResponse, error)
-	// BrokenNodes fail every store, and SilentNodes never answer a fetch.
+	// BrokenNodes fail every store, and SilentNodes never answer a fetch or a request for their terms.
 	BrokenNodes, SilentNodes map[uint32]bool
 	RefusesAbsentRenewals    bool
 	// BeforeStore, unless nil, runs without the Mutex, and may block.
@@ -126,6 +126,9 @@ func (c *Cluster) registerIndex(server *rpc.Server, nodeID uint32) {
 	wire.GetTerms.HandleInline(server, func(_ *credentials.Identity, _ *wire.Empty, reply func(*wire.GetTermsResponse, error)) {
 		c.Mutex.Lock()
 		defer c.Mutex.Unlock()
+		if c.SilentNodes[nodeID] {
+			return
+		}
 		reply(&wire.GetTermsResponse{Replicas: []*wire.ReplicaTerm{{GroupId: GroupID, ReplicaId: uint64(nodeID), Term: c.Terms[nodeID]}}}, nil)
 	})
 	wire.ListKeys.HandleInline(server, func(_ *credentials.Identity, request *wire.ListKeysRequest, reply func(*wire.ListKeysResponse, error)) {

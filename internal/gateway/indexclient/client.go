@@ -20,6 +20,7 @@ type Client struct {
 	*node.Base
 	offers           valueOffers
 	health           peerhealth.Tracker
+	termLatencies    termLatencies
 	leaders          *leaderTracker
 	groupTimes       clocks.GroupTimes
 	reporter         clocks.Reporter
@@ -36,6 +37,7 @@ type Client struct {
 func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, leaders: startLeaderTracker(base)}
 	c.offers.byGroup = map[uint32]groupOffers{}
+	c.termLatencies.nodes = map[uint32]termLatency{}
 	c.lookups = eventloop.NewBatcher(base.Loop, c.startReadRound)
 	c.congestedLookups = eventloop.NewScheduledBatcher(base.Loop, getCongestedRoundTime, c.startReadRound)
 	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)

@@ -26,7 +26,7 @@ const (
 
 // leaderTracker sends calls to index leaders. A short timeout would fail a leader that is only slow, and
 // a long one would delay failover. So while a call is overdue, the tracker asks the other replicas who
-// leads, and abandons the call once another node does.
+// leads, and abandons the call once another node does. If the same node does, the link to it may have failed.
 type leaderTracker struct {
 	router *routing.Router
 	timer  *eventloop.Timer
@@ -141,7 +141,9 @@ func (t *leaderTracker) probeReplica(groupID uint32, silent rpc.Target) {
 		if err != nil {
 			leaderID = rpc.Classify(err).LeaderNodeID
 		}
-		if leaderID != 0 && leaderID != silent.NodeID {
+		if leaderID == silent.NodeID {
+			t.router.Client.SuspectLink(silent)
+		} else if leaderID != 0 {
 			t.router.ReportFailure(groupID, silent, &rpc.Error{LeaderNodeID: leaderID})
 		}
 	})

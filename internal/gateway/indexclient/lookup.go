@@ -24,6 +24,8 @@ type Lookup struct {
 	CachedHashPrefix uint32
 	// Value is set with the result, to the leader's unverified copy of the head's value or to nil.
 	Value []byte
+	// LeaderID is set with the result, to the node that was asked.
+	LeaderID uint32
 
 	groupID     uint32
 	deadline    time.Time
@@ -141,6 +143,7 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	b.client.recordGroupTime(b.groupID, response.GetElapsedMs(), b.startedAt, time.Second)
 	keyIndex, continuations := 0, make([]func(*eventloop.Task), 0, len(b.lookups))
 	for _, item := range b.lookups {
+		item.LeaderID = b.leader.NodeID
 		if item.err, item.term = err, response.GetTerm(); err == nil && item.IndexKey != nil {
 			item.encodedHead, item.err = response.Heads[keyIndex], findRefusal(response, uint32(keyIndex))
 			if item.Value = nil; keyIndex < len(response.Values) {

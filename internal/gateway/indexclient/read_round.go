@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // After this long, the batches that still need a node's term fall back to the leader's read barrier.
@@ -20,11 +21,15 @@ const termTimeout = 100 * time.Millisecond
 type readRound struct {
 	client  *Client
 	batches []*lookupBatch
+	// expectedLatency is that of the slowest term that a batch needs.
+	expectedLatency time.Duration
 
 	mutex            sync.Mutex
 	terms            []*wire.ReplicaTerm
 	pendingTermCount int
 	unconfirmed      []answeredBatch
+	askedIDs         []uint32 // the nodes that have been asked for their terms
+	hedgeTimer       *eventloop.Timer
 }
 
 type answeredBatch struct {
@@ -44,7 +49,7 @@ func (r *readRound) start() {
 			c.sendWithBarrier(batch)
 		}
 	}
-	r.pendingTermCount = len(confirmers)
+	r.pendingTermCount, r.askedIDs = len(confirmers), slices.Clone(confirmers)
 	for _, batch := range confirmable {
 		// Consecutive calls to a node share a packet.
 		if position := slices.Index(confirmers, batch.leader.NodeID); position >= 0 {
@@ -66,27 +71,43 @@ func (r *readRound) start() {
 }
 
 // selectConfirmers extends confirmers, the nodes that are asked for their terms, until they and the leader
-// are a quorum of the batch's group. It prefers nodes that this round contacts anyway.
+// are a quorum of the batch's group. It omits the nodes that are much slower than the group's fastest quorum, and
+// prefers those that this round contacts anyway.
 func (r *readRound) selectConfirmers(clusterMap *clustermap.Map, batch *lookupBatch, confirmers []uint32) ([]uint32, bool) {
-	replicaIDs := clusterMap.Groups[batch.groupID].GetReplicaIds()
-	missingCount := len(replicaIDs) / 2
+	missingCount := len(clusterMap.Groups[batch.groupID].GetReplicaIds()) / 2
+	followers := r.client.listFollowers(clusterMap, batch, make([]follower, 0, 8))
+	if len(followers) < missingCount {
+		return nil, false
+	}
+	latency := findQuorumLatency(followers, missingCount)
+	r.expectedLatency = max(r.expectedLatency, latency)
 	var candidates []uint32
-	for _, replicaID := range replicaIDs {
-		switch nodeID := clustermap.GetReplicaNodeID(replicaID); {
-		case nodeID == batch.leader.NodeID || !clusterMap.IsUp(nodeID):
+	for _, current := range followers {
+		switch nodeID := current.nodeID; {
+		case current.latency > getLatencyLimit(latency):
+			if r.client.termLatencies.takeProbe(nodeID, batch.startedAt) {
+				r.client.requestTerms(clusterMap, nodeID, func([]*wire.ReplicaTerm) {})
+			}
 		case slices.Contains(confirmers, nodeID):
 			missingCount--
-		case r.client.isSlowVoter(clusterMap, nodeID):
 		case slices.ContainsFunc(r.batches, func(other *lookupBatch) bool { return other.leader.NodeID == nodeID }):
 			candidates = slices.Insert(candidates, 0, nodeID)
 		default:
 			candidates = append(candidates, nodeID)
 		}
 	}
-	if len(candidates) < missingCount {
-		return nil, false
-	}
 	return append(confirmers, candidates[:max(missingCount, 0)]...), true
+}
+
+// listFollowers appends the replicas that can be expected to confirm the term of the batch's leader.
+func (c *Client) listFollowers(clusterMap *clustermap.Map, batch *lookupBatch, followers []follower) []follower {
+	for _, replicaID := range clusterMap.Groups[batch.groupID].GetReplicaIds() {
+		nodeID := clustermap.GetReplicaNodeID(replicaID)
+		if nodeID != batch.leader.NodeID && clusterMap.IsUp(nodeID) && !c.isSlowVoter(clusterMap, nodeID) {
+			followers = append(followers, follower{nodeID, c.termLatencies.getLatency(nodeID)})
+		}
+	}
+	return followers
 }
 
 // isSlowVoter also probes a slow node, so that it is used again once it answers.
@@ -99,8 +120,11 @@ func (c *Client) isSlowVoter(clusterMap *clustermap.Map, nodeID uint32) bool {
 }
 
 func (c *Client) requestTerms(clusterMap *clustermap.Map, nodeID uint32, done func([]*wire.ReplicaTerm)) {
+	sentAt := time.Now()
 	wire.GetTerms.Start(c.Router.Client, clusterMap.GetTarget(nodeID), &wire.Empty{}, nil, termTimeout, func(response *wire.GetTermsResponse, err error) {
-		c.health.RecordCall(nodeID, len(response.GetReplicas()) > 0 && err == nil, time.Now())
+		now := time.Now()
+		c.health.RecordCall(nodeID, len(response.GetReplicas()) > 0 && err == nil, now)
+		c.termLatencies.recordCall(nodeID, now.Sub(sentAt), now)
 		done(response.GetReplicas())
 	})
 }
@@ -128,12 +152,48 @@ func (r *readRound) update(change func()) {
 		}
 		return true
 	})
+	r.updateHedgeTimer()
 	r.mutex.Unlock()
 	for _, batch := range confirmed {
 		batch.finish(batch.response, nil)
 	}
 	for _, batch := range refuted {
 		batch.repeatWithBarrier()
+	}
+}
+
+// updateHedgeTimer keeps the timer set while a leader has answered and its term is unconfirmed. The delay follows the
+// leader's own latency, so that a load that slows all nodes causes no hedges.
+func (r *readRound) updateHedgeTimer() {
+	switch {
+	case len(r.unconfirmed) > 0 && r.hedgeTimer == nil:
+		startedAt := r.unconfirmed[0].startedAt
+		r.hedgeTimer = r.client.Loop.NewTimer(r.askSpareVoters)
+		r.hedgeTimer.Set(startedAt.Add(getLatencyLimit(max(r.expectedLatency, time.Since(startedAt)))))
+	case len(r.unconfirmed) == 0 && r.hedgeTimer != nil:
+		r.hedgeTimer.Stop()
+		r.hedgeTimer = nil
+	}
+}
+
+// askSpareVoters asks the other voters of the unconfirmed batches. They are asked after the lookups arrived, like the first ones.
+func (r *readRound) askSpareVoters() {
+	clusterMap := r.client.Maps.Get()
+	r.mutex.Lock()
+	askedCount := len(r.askedIDs)
+	for _, batch := range r.unconfirmed {
+		for _, voter := range batch.response.Voters {
+			nodeID := clustermap.GetReplicaNodeID(voter)
+			if nodeID != batch.leader.NodeID && clusterMap.IsUp(nodeID) && !slices.Contains(r.askedIDs, nodeID) {
+				r.askedIDs = append(r.askedIDs, nodeID)
+			}
+		}
+	}
+	spareIDs := r.askedIDs[askedCount:]
+	r.pendingTermCount, r.hedgeTimer = r.pendingTermCount+len(spareIDs), nil
+	r.mutex.Unlock()
+	for _, nodeID := range spareIDs {
+		r.client.requestTerms(clusterMap, nodeID, r.addTerms)
 	}
 }
 
