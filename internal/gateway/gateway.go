@@ -101,6 +101,9 @@ func (g *Gateway) refreshClocks() {
 	}
 }
 
+// GetAcceptRate returns the new connections per second and core that an overload allows, or 0 without a limit.
+func (g *Gateway) GetAcceptRate() int { return g.admitter.Scheduler.GetAcceptRate() }
+
 // IssueDeadline returns a deadline for the tenant's next writes.
 func (g *Gateway) IssueDeadline(tenantID uint64) []byte { return g.writes.IssueDeadline(tenantID) }
 

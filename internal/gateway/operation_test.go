@@ -106,7 +106,7 @@ func TestCoreAuthorizesEveryOperation(t *testing.T) {
 		if grant != nil {
 			require.NoError(t, dropResult(operation.AcceptGrant(operation.ShareGrant(*grant))))
 		}
-		require.NoError(t, operation.Admit(tenant, admission.ReadCost))
+		require.NoError(t, operation.Admit(tenant, nil, admission.ReadCost))
 		for name, write := range writes {
 			require.Equal(t, expectedCode, apierror.Classify(write(&operation.writer)).Code, name)
 		}

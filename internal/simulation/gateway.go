@@ -110,7 +110,7 @@ func (g *gatewayProcess) acceptRequest(tenantID uint64, serve func(*gateway.Oper
 		defer request.Close()
 		grant := clustermap.Grant{Tenant: clustermap.Account{ID: tenantID}}
 		_, _ = request.AcceptGrant(request.ShareGrant(grant)) // An expired request goes on, so that the core must refuse it.
-		requireNoError(request.Admit(grant.Tenant, 1))
+		requireNoError(request.Admit(grant.Tenant, nil, 1))
 		serve(request)
 	}
 	g.schedule(0, func() { g.deliverInput(func() { g.core.Loop.Go(runTask) }) })

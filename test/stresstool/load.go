@@ -40,6 +40,7 @@ type profile struct {
 	BackoffMs       int      `json:"backoff_ms"`
 	PoolSize        int      `json:"pool_size"`
 	ResetsOnTimeout int      `json:"resets_on_timeout"` // 1 closes with RST instead of FIN
+	SendsTimeout    int      `json:"sends_timeout"`     // 1 sends X-Timeout-Ms
 	IsRecorded      bool     `json:"is_recorded"`
 }
 
@@ -214,6 +215,9 @@ func sendRequest(p *profile, kind operationKind, key int64, writeID uint64, extr
 	}
 	request = append(append(request, " HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer "...), p.Tokens[key%tenantCount]...)
 	request = append(append(request, "\r\n"...), extraHeader...)
+	if p.SendsTimeout == 1 {
+		request = fmt.Appendf(request, "X-Timeout-Ms: %d\r\n", p.TimeoutMs)
+	}
 	if kind == kindPut {
 		request = append(fmt.Appendf(request, "Content-Length: %d\r\n\r\n%019d:", p.ValueSize, writeID), getContent(writeID, p.ValueSize)...)
 	} else {

@@ -1,9 +1,11 @@
 // Package admission divides a gateway among its tenants, and limits none of them while there is spare capacity.
+// A request starts once its lane's window and the event loop have room, and waits in the backlog until then.
 // Requests in progress and memory are held, so each is a fairshare.Pool. CPU time and bandwidth are consumed, so they
 // pass a fair queue whose rate follows the congestion.
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -34,6 +36,9 @@ const (
 // ErrAbandoned ends the work of a client that has reset its connection.
 var ErrAbandoned = apierror.Unavailablef("the client reset its connection while the request waited")
 
+// ErrNotStarted refuses a request that has waited in the backlog for as long as its client allows.
+var ErrNotStarted = newOverloadError("the request did not take effect: the gateway or the key's index group is overloaded or stalled")
+
 var (
 	errTooManyRequests = newOverloadError("the tenant has its share of the gateway's %d requests in progress", maxRequests)
 	errBacklog         = newOverloadError("the tenant has its share of the gateway's %d waiting requests", sheddingWaiterCount)
@@ -60,7 +65,7 @@ func NewScheduler(loop *eventloop.Loop, coreCount int, budgetBytes int64, delayC
 		return nil, fmt.Errorf("memory budget is %d bytes; the minimum is %d", budgetBytes, minMemoryBudget)
 	}
 	s := &Scheduler{requests: fairshare.NewPool(maxRequests), memory: fairshare.NewPool(budgetBytes), delayCounter: delayCounter}
-	s.starts = startQueue{loop: loop, timer: loop.NewTimer(s.starts.startChunk), coreCount: coreCount, tenants: map[uint64]*tenantQueue{}}
+	s.starts.initialize(loop, s.requests, coreCount)
 	s.refusals = rate.NewLimiter(rate.Limit(refusalsPerCoreSecond*coreCount), startsPerChunkOfCore*coreCount)
 	s.work.minRate = float64(minCostPerCoreSecond * max(coreCount, minCoreCount))
 	s.work.flows = map[flowKey]flow{}
@@ -69,7 +74,6 @@ func NewScheduler(loop *eventloop.Loop, coreCount int, budgetBytes int64, delayC
 		s.finishWindowIfDue(now)
 		s.work.dispatchWaiters(now)
 	})
-	s.congestion.baseline.Store(int64(time.Hour))
 	return s, nil
 }
 
@@ -101,6 +105,12 @@ type Client interface {
 	IsDisconnected(task *eventloop.Task) bool
 }
 
+// HalfClosingClient is a Client that ends its input when it times out, but may also do so and still read the response.
+type HalfClosingClient interface {
+	// HasInputEnded reports whether the client has sent a FIN or a reset. If not, doing so wakes task.
+	HasInputEnded(task *eventloop.Task) bool
+}
+
 // Request describes who waits, and for how long.
 type Request struct {
 	TenantID uint64
@@ -108,12 +118,28 @@ type Request struct {
 	Client   Client // may be nil
 	// Deadline is that of the response. A wait takes at most half of the time until then, which leaves as much for the work.
 	Deadline time.Time
+	// Age is at least the time since the request arrived. Only WaitToStart needs it.
+	Age time.Duration
+	// Timeout, unless 0, is the time that remains of the caller's own timeout. No wait outlasts it.
+	Timeout time.Duration
 }
 
 // IsAbandoned reports whether nobody waits for the response.
 func (r Request) IsAbandoned() bool { return r.Client != nil && r.Client.IsDisconnected(r.Task) }
 
+func (r Request) hasInputEnded() bool {
+	if client, ok := r.Client.(HalfClosingClient); ok {
+		return client.HasInputEnded(r.Task)
+	}
+	return r.IsAbandoned()
+}
+
+func (r Request) getWaitDeadline() time.Time {
+	now := time.Now()
+	maxWait := r.Deadline.Sub(now) / 2
+	return now.Add(min(maxWait, cmp.Or(r.Timeout, maxWait)))
+}
+
 func (r Request) waitUntil(isGranted func() bool) {
-	deadline := r.Deadline.Add(-time.Until(r.Deadline) / 2)
-	r.Task.WaitUntil(deadline, func() bool { return isGranted() || r.IsAbandoned() })
+	r.Task.WaitUntil(r.getWaitDeadline(), func() bool { return isGranted() || r.IsAbandoned() })
 }

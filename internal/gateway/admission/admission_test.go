@@ -168,9 +168,32 @@ func TestOnlyQueueingDelayCountsAsCongestion(t *testing.T) {
 	for _, delay := range []time.Duration{0, 2 * maxQueueingDelay, 0} {
 		for range 2 * deactivationDelay / windowLength {
 			now = now.Add(windowLength)
-			scheduler.RecordLookup(roundTrip+delay, now)
+			scheduler.RecordLookup(1, roundTrip+delay, now)
 		}
 		require.Equal(t, delay > 0, scheduler.IsContended())
+	}
+}
+
+func TestDistanceToOneLeaderIsNoCongestion(t *testing.T) {
+	const nearID, otherID, distance = 1, 2, 30 * time.Millisecond
+	for name, c := range map[string]struct {
+		before, after, jitter time.Duration
+		expected              bool
+	}{
+		"always distant":  {distance, distance, 0, false},
+		"becomes distant": {0, distance, 0, false},
+		"has a queue":     {0, distance, 4 * maxQueueingDelay, true},
+	} {
+		scheduler, _ := startScheduler(t)
+		now := time.Now()
+		for _, latency := range []time.Duration{c.before, c.after} {
+			for index := range 3 * int(deactivationDelay/time.Millisecond) {
+				now = now.Add(time.Millisecond)
+				scheduler.RecordLookup(nearID, time.Millisecond, now)
+				scheduler.RecordLookup(otherID, time.Millisecond+latency+time.Duration(index%2)*c.jitter, now)
+			}
+		}
+		require.Equal(t, c.expected, scheduler.IsContended(), name)
 	}
 }
 
@@ -180,7 +203,7 @@ func BenchmarkUncontendedGet(b *testing.B) {
 	for b.Loop() {
 		lease, _ := scheduler.AdmitRequest(request.TenantID)
 		scheduler.IsContended()
-		scheduler.RecordLookup(time.Millisecond, now)
+		scheduler.RecordLookup(1, time.Millisecond, now)
 		lease.Release()
 	}
 }

@@ -20,7 +20,8 @@ func TestOtherTenantPassesABacklogOfSlowRequests(t *testing.T) {
 	require.NoError(t, err)
 	newRequest := func(tenantID uint64, run func()) func(*eventloop.Task) {
 		return func(task *eventloop.Task) {
-			if scheduler.TryStart() || scheduler.WaitToStart(Request{TenantID: tenantID, Task: task}) == nil {
+			if slot, err := startRequest(scheduler, Request{TenantID: tenantID, Task: task, Deadline: time.Now().Add(time.Hour)}, readLane); err == nil {
+				defer slot.Release()
 				run()
 			}
 		}

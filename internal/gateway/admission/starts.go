@@ -1,11 +1,15 @@
 package admission
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/platform/eventloop"
+	"github.com/corvane/certkv/internal/platform/fairshare"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 const (
@@ -15,38 +19,77 @@ const (
 	// Queued requests start in chunks of this size, which slow requests divide by up to maxChunkDivisor.
 	startsPerChunkOfCore = 64
 	maxChunkDivisor      = 16
+
+	// A lane leaves as many of maxRequests free as it holds, up to laneHeadroom.
+	laneHeadroom = maxRequests / 4
+	// A lane whose window is full, and whose requests do not end, is checked this often.
+	fullLaneCheckInterval = 20 * time.Millisecond
 )
 
-// startQueue keeps the event loop's cycles short at any load. The backlog then waits here, where tenants take turns and
-// a refusal is immediate, and not in the loop's jobs or in the kernel. It never leaves the loop idle.
+// startQueue holds the backlog: the requests for which the event loop has no time, or their lane's window no room.
+// It keeps the loop's cycles short at any load, and never leaves the loop idle while a window has room.
+//
+// A waiter is refused as late as its client allows. Holding it costs nothing, whereas each refusal costs part of a get
+// and brings the connection's next request. After a short stall, the spare capacity thus serves every waiter.
 type startQueue struct {
-	loop      *eventloop.Loop
-	timer     *eventloop.Timer
-	coreCount int
+	loop                  *eventloop.Loop
+	timer, fullLanesTimer *eventloop.Timer
+	requests              *fairshare.Pool
+	coreCount             int
+	overload              overloadDetector
+	lanes                 atomic.Pointer[map[LaneID]*lane] // replaced, never changed
 
 	polledAt, startCount atomic.Int64 // of the current cycle
 	waiterCount          atomic.Int64
+	// isCycleLimited is set while waiters have room in their windows, and isScheduled while a chunk is about to start.
+	isCycleLimited, isScheduled atomic.Bool
 
 	mutex        sync.Mutex
-	tenants      map[uint64]*tenantQueue
-	turns        []*tenantQueue
-	chunkDivisor int // 0 means 1
+	turns        []*lane // which include those with waiters
+	chunkDivisor int     // 0 means 1
 }
 
-type tenantQueue struct {
-	tenantID uint64
-	waiters  []*startWaiter
+func (q *startQueue) initialize(loop *eventloop.Loop, requests *fairshare.Pool, coreCount int) {
+	q.loop, q.requests, q.coreCount = loop, requests, coreCount
+	q.timer, q.fullLanesTimer = loop.NewTimer(q.startChunk), loop.NewTimer(q.scheduleChunk)
+	q.lanes.Store(&map[LaneID]*lane{})
+	q.overload.reset(eventloop.GetInstant())
 }
 
-type startWaiter struct {
-	task      *eventloop.Task
-	isGranted atomic.Bool
+func (q *startQueue) getLane(id LaneID) *lane {
+	if found := (*q.lanes.Load())[id]; found != nil {
+		return found
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	lanes := maps.Clone(*q.lanes.Load())
+	if lanes[id] == nil {
+		lanes[id] = &lane{tenants: map[uint64]*tenantQueue{}}
+		lanes[id].reset(eventloop.GetInstant())
+		q.lanes.Store(&lanes)
+	}
+	return lanes[id]
 }
 
-// TryStart reports whether a request may start without WaitToStart.
-func (s *Scheduler) TryStart() bool {
+func (q *startQueue) hasRoom(l *lane) bool {
+	count := l.inFlightCount.Load()
+	return count < l.size.Load() && q.requests.GetUsed()+min(count, laneHeadroom) < maxRequests
+}
+
+// TryStart returns a slot unless the request needs WaitToStart. The operations of a batch share a poll of their
+// connection, so they wait for the event loop only if they have turned out to be slow.
+func (s *Scheduler) TryStart(tenantID uint64, laneID LaneID, isBatched bool) (_ Slot, ok bool) {
 	q := &s.starts
-	if q.waiterCount.Load() > 0 || q.loop.IsBacklogged() {
+	l := q.getLane(laneID)
+	if q.loop.IsBacklogged() || l.waiterCount.Load() > 0 || !q.hasRoom(l) || !isBatched && !q.tryJoinCycle() {
+		return Slot{}, false
+	}
+	l.inFlightCount.Add(1)
+	return Slot{starts: q, lane: l, tenantID: tenantID}, true
+}
+
+func (q *startQueue) tryJoinCycle() bool {
+	if q.isCycleLimited.Load() {
 		return false
 	}
 	if polledAt := q.loop.GetPolledAt(); q.polledAt.Load() != polledAt {
@@ -60,51 +103,170 @@ func (q *startQueue) isCycleShort() bool {
 	return time.Duration(eventloop.GetInstant()-q.loop.GetPolledAt()) < maxCycleTime
 }
 
-// WaitToStart returns in the tenant's turn, or refuses at once. A connection has one request here, which bounds the wait.
-func (s *Scheduler) WaitToStart(request Request) error {
+// CountWaiters returns the length of the backlog. It is 0 while the gateway has spare capacity and no group is stalled.
+func (s *Scheduler) CountWaiters() int { return int(s.starts.waiterCount.Load()) }
+
+// WaitToStart returns a slot in the tenant's turn, or refuses. A refused request has had no effect.
+func (s *Scheduler) WaitToStart(request Request, laneID LaneID) (Slot, error) {
 	q := &s.starts
-	q.mutex.Lock()
-	queue, waiterCount := q.tenants[request.TenantID], int(q.waiterCount.Load())
-	if queue == nil {
-		queue = &tenantQueue{tenantID: request.TenantID}
-		q.tenants[request.TenantID], q.turns = queue, append(q.turns, queue)
-	} else if len(queue.waiters)*len(q.turns) >= waiterCount && s.shouldShed(waiterCount) {
-		q.mutex.Unlock()
-		return errBacklog
+	l := q.getLane(laneID)
+	waiter := s.enqueueWaiter(l, request)
+	q.waitForGrant(waiter, request)
+	if !waiter.isGranted.Load() && q.cancelWaiter(l, waiter) {
+		return Slot{}, ErrNotStarted
 	}
-	waiter := &startWaiter{task: request.Task}
-	if queue.waiters = append(queue.waiters, waiter); q.waiterCount.Add(1) == 1 {
-		q.timer.Set(time.Now())
+	slot := Slot{starts: q, lane: l, tenant: waiter.queue, tenantID: request.TenantID}
+	if request.IsAbandoned() {
+		slot.Release()
+		return slot, ErrAbandoned
 	}
-	q.mutex.Unlock()
-	if request.Task.WaitUntil(time.Time{}, waiter.isGranted.Load); request.IsAbandoned() {
-		return ErrAbandoned
-	}
-	return nil
+	return slot, nil
 }
 
-// startChunk runs at the start of each cycle while there are waiters, and again after its requests while the cycle is short.
+// enqueueWaiter refuses the tenant's oldest waiter if the backlog is too long, and the tenant has its share of it.
+func (s *Scheduler) enqueueWaiter(l *lane, request Request) *startWaiter {
+	q, now := &s.starts, eventloop.GetInstant()
+	waiter := &startWaiter{task: request.Task, arrivedAt: now - int64(request.Age), queuedAt: now, timeout: request.Timeout}
+	if request.Timeout > 0 {
+		waiter.timeout += request.Age
+	}
+	waiter.expiresAt.Store(eventloop.ConvertTime(request.getWaitDeadline()))
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	waiter.queue = l.getTenant(request.TenantID)
+	shouldShed := s.shouldShedTenant(waiter.queue, now)
+	if l.waiterCount.Load() == 0 && !slices.Contains(q.turns, l) {
+		q.turns = append(q.turns, l)
+	}
+	l.addWaiter(waiter)
+	if shouldShed {
+		oldest := waiter.queue.waiters.Front().Value.(*startWaiter)
+		l.removeWaiter(oldest)
+		oldest.expiresAt.Store(now)
+		oldest.task.Wake()
+	} else {
+		q.waiterCount.Add(1)
+	}
+	if q.hasRoom(l) {
+		q.isCycleLimited.Store(true)
+	}
+	if !q.isScheduled.Swap(true) {
+		q.timer.Set(eventloop.ConvertInstant(now))
+	}
+	return waiter
+}
+
+func (s *Scheduler) shouldShedTenant(queue *tenantQueue, now eventloop.Instant) bool {
+	waiterCount, tenantCount := s.CountWaiters(), 0
+	if waiterCount < sheddingWaiterCount || queue.waiters.Len() == 0 {
+		return false
+	}
+	isLate := time.Duration(now-queue.waiters.Front().Value.(*startWaiter).queuedAt) > defaultTimeout
+	if !isLate && waiterCount < maxWaiterCount {
+		return false
+	}
+	for _, l := range s.starts.turns {
+		tenantCount += len(l.turns)
+	}
+	return queue.waiters.Len()*tenantCount >= waiterCount && s.shouldShed(waiterCount)
+}
+
+// waitForGrant returns early if the waiter expires or its client leaves. A FIN that arrives within minWait may be
+// from a client that only half-closes, so its request is still served unless the backlog is longer than that.
+func (q *startQueue) waitForGrant(waiter *startWaiter, request Request) {
+	for hasEnded := false; !waiter.isGranted.Load(); {
+		expiresAt, now := waiter.expiresAt.Load(), eventloop.GetInstant()
+		if now >= expiresAt {
+			return
+		}
+		if !hasEnded && request.hasInputEnded() {
+			hasEnded = true
+			q.recordHangup(waiter, time.Duration(now-waiter.queuedAt))
+			continue
+		}
+		request.Task.WaitUntil(eventloop.ConvertInstant(expiresAt), func() bool {
+			return waiter.isGranted.Load() || waiter.expiresAt.Load() != expiresAt || !hasEnded && request.hasInputEnded()
+		})
+	}
+}
+
+func (q *startQueue) recordHangup(waiter *startWaiter, waitTime time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.overload.hangupCount.Add(1)
+	waiter.expiresAt.Store(min(waiter.expiresAt.Load(), waiter.queuedAt+int64(minWait)))
+	if waitTime >= minWait {
+		waiter.queue.recordTimeout(waitTime + time.Duration(waiter.queuedAt-waiter.arrivedAt))
+	}
+}
+
+// cancelWaiter reports false if the waiter has been granted.
+func (q *startQueue) cancelWaiter(l *lane, waiter *startWaiter) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if waiter.isGranted.Load() {
+		return false
+	}
+	if waiter.element != nil {
+		l.removeWaiter(waiter)
+		q.waiterCount.Add(-1)
+	}
+	return true
+}
+
+// scheduleChunk waits for the next tick of a paced loop, so that the requests share their rounds.
+func (q *startQueue) scheduleChunk() {
+	if q.isScheduled.Swap(true) {
+		return
+	}
+	dueAt := time.Now()
+	if q.loop.Pacing.IsPaced() {
+		dueAt = pace.GetNextMultiple(dueAt, pace.Tick)
+	}
+	q.timer.Set(dueAt)
+}
+
+// startChunk runs at the start of each cycle while waiters have room, and again after its requests while the cycle is short.
 func (q *startQueue) startChunk() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for range min(startsPerChunkOfCore*q.coreCount/max(q.chunkDivisor, 1), int(q.waiterCount.Load())) {
-		queue := q.turns[0]
-		waiter := queue.waiters[0]
-		queue.waiters[0], queue.waiters, q.turns = nil, queue.waiters[1:], q.turns[1:]
-		if len(queue.waiters) > 0 {
-			q.turns = append(q.turns, queue)
-		} else {
-			delete(q.tenants, queue.tenantID)
+	q.isScheduled.Store(false) // A slot that is released from now on may be missed below, so it schedules another chunk.
+	hasMore := q.grantWaiters(startsPerChunkOfCore * q.coreCount / max(q.chunkDivisor, 1))
+	if q.isCycleLimited.Store(hasMore); hasMore {
+		q.isScheduled.Store(true)
+		q.loop.Post(q.continueCycle)
+		return
+	}
+	q.startCount.Store(0)
+	if !q.loop.IsBacklogged() {
+		q.chunkDivisor /= 2
+	}
+	if len(q.turns) > 0 {
+		q.fullLanesTimer.Set(time.Now().Add(fullLaneCheckInterval))
+	}
+}
+
+// grantWaiters lets the lanes take turns, and reports whether maxCount has stopped it.
+func (q *startQueue) grantWaiters(maxCount int) (hasMore bool) {
+	now := eventloop.GetInstant()
+	for _, l := range q.turns {
+		l.resizeIfDue(now)
+	}
+	index := 0
+	for fullCount := 0; fullCount < len(q.turns) && maxCount > 0; index = (index + 1) % len(q.turns) {
+		l := q.turns[index]
+		if len(l.turns) == 0 || !q.hasRoom(l) && !l.isNextTenantUnderShare() {
+			fullCount++
+			continue
+		}
+		if oldestWait, isReordered := l.grantNext(now); oldestWait >= minWait && l.rate > 0 {
+			q.overload.recordStart(now, isReordered)
 		}
 		q.waiterCount.Add(-1)
-		waiter.isGranted.Store(true)
-		waiter.task.Wake()
+		fullCount, maxCount = 0, maxCount-1
 	}
-	if len(q.turns) == 0 {
-		q.startCount.Store(0)
-	} else {
-		q.loop.Post(q.continueCycle)
-	}
+	q.turns = slices.DeleteFunc(append(q.turns[index:], q.turns[:index]...), func(l *lane) bool { return len(l.turns) == 0 })
+	return maxCount == 0 && len(q.turns) > 0
 }
 
 func (q *startQueue) continueCycle() {

@@ -13,18 +13,20 @@ import (
 )
 
 func TestBacklogStartsInTurnsAndOnlyItsTenantIsRefused(t *testing.T) {
-	const refusalBurst, excessCount = 10, 100
+	const excessCount = 100
 	loop := eventloop.NewStepped()
 	defer loop.Close()
 	scheduler, err := NewScheduler(loop, 1, minMemoryBudget, prometheus.NewCounter(prometheus.CounterOpts{}))
 	require.NoError(t, err)
-	scheduler.refusals = rate.NewLimiter(0, refusalBurst)
+	scheduler.refusals = rate.NewLimiter(0, 0)
 	time.Sleep(maxCycleTime) // A stepped loop never polls, so its cycle began with the process.
-	tenantIDs := append(slices.Repeat([]uint64{1}, maxCycleStartCount+sheddingWaiterCount+excessCount), 2, 2)
+	tenantIDs := append(slices.Repeat([]uint64{1}, maxCycleStartCount+maxWaiterCount+excessCount), 2, 2)
 	var started, refused []uint64
 	for _, tenantID := range tenantIDs {
 		loop.Go(func(task *eventloop.Task) {
-			if scheduler.TryStart() || scheduler.WaitToStart(Request{TenantID: tenantID, Task: task}) == nil {
+			request := Request{TenantID: tenantID, Task: task, Deadline: time.Now().Add(time.Hour)}
+			if slot, err := startRequest(scheduler, request, readLane); err == nil {
+				slot.Release()
 				started = append(started, tenantID)
 			} else {
 				refused = append(refused, tenantID)
@@ -33,13 +35,14 @@ func TestBacklogStartsInTurnsAndOnlyItsTenantIsRefused(t *testing.T) {
 	}
 	loop.Step()
 	require.Len(t, started, maxCycleStartCount)
-	require.Equal(t, slices.Repeat([]uint64{1}, refusalBurst), refused)
+	require.Equal(t, slices.Repeat([]uint64{1}, excessCount), refused)
 	for !loop.Step().IsZero() {
 		require.Zero(t, (len(started)-maxCycleStartCount)%startsPerChunkOfCore)
 	}
 	require.Equal(t, []uint64{1, 2, 1, 2, 1}, started[maxCycleStartCount:][:5])
-	require.Len(t, started, len(tenantIDs)-refusalBurst)
-	require.True(t, scheduler.TryStart())
+	require.Len(t, started, len(tenantIDs)-excessCount)
+	_, ok := scheduler.TryStart(1, readLane, false)
+	require.True(t, ok)
 }
 
 func TestWaitersForAShareAreBounded(t *testing.T) {

@@ -113,7 +113,7 @@ func serveLocate(exchange *httpserver.Exchange, operation *gateway.Operation) er
 		return err
 	}
 	// The operator's request is not subject to the tenant's rate limit.
-	if err := operation.Admit(clustermap.Account{ID: tenant.ID, Name: tenant.Name}, admission.ReadCost); err != nil {
+	if err := operation.Admit(clustermap.Account{ID: tenant.ID, Name: tenant.Name}, nil, admission.ReadCost); err != nil {
 		return err
 	}
 	hash, holders, err := operation.Locate([]byte(query.Get("key")), query.Get("first") == "true")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
@@ -37,7 +38,12 @@ func (*server) ServeError(exchange *httpserver.Exchange, err error) {
 // errorCodeHeader lets a client tell a gateway's 404 or 503 from a proxy's, which says nothing about the key.
 const errorCodeHeader = "X-Certkv-Error"
 
-var notFoundBody = encodeError(apierror.ErrNotFound)
+// These errors can be most of the responses, so each is encoded once.
+var (
+	notFoundBody   = encodeError(apierror.ErrNotFound)
+	errNotStarted  = apierror.Classify(admission.ErrNotStarted)
+	notStartedBody = encodeError(errNotStarted)
+)
 
 func encodeError(failure *apierror.Error) []byte {
 	encoded, _ := json.Marshal(map[string]*apierror.Error{"error": failure}) // strings always encode
@@ -51,9 +57,12 @@ func writeError(exchange *httpserver.Exchange, err error) {
 	if errors.Is(err, apierror.ErrResultStored) {
 		exchange.Response.Header.Set("X-Result-Stored", "1")
 	}
-	if failure == apierror.ErrNotFound {
+	switch failure {
+	case apierror.ErrNotFound:
 		exchange.Response.SetBodyRaw(notFoundBody)
-	} else {
+	case errNotStarted:
+		exchange.Response.SetBodyRaw(notStartedBody)
+	default:
 		exchange.Response.SetBodyRaw(encodeError(failure))
 	}
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 
 	"github.com/corvane/certkv/internal/cluster/release"
@@ -25,12 +26,15 @@ func (s *server) ServeRequest(exchange *httpserver.Exchange) {
 	}
 }
 
+// GetAcceptRate implements httpserver.OverloadReporter.
+func (s *server) GetAcceptRate() int { return s.gateway.GetAcceptRate() }
+
 func (s *server) route(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
 	if bytes.HasPrefix(path, []byte(workerskv.PathPrefix)) {
 		workerskv.Serve(exchange, operation, path)
 		return nil
 	}
-	if err := workerskv.RefuseSDK(exchange); err != nil {
+	if err := cmp.Or(workerskv.RefuseSDK(exchange), httpio.ApplyTimeout(exchange, operation)); err != nil {
 		return err
 	}
 	if bytes.HasPrefix(path, []byte(keyPathPrefix)) {

@@ -144,7 +144,7 @@ func TestRequestsBeyondTheLimitAreRefusedUntilThereIsCapacity(t *testing.T) {
 	var held []*gateway.Operation
 	for isFull := false; !isFull; {
 		operation := s.gateway.Begin(nil, nil, time.Now())
-		if isFull = operation.Admit(clustermap.Account{ID: 1}, 0) != nil; !isFull {
+		if isFull = operation.Admit(clustermap.Account{ID: 1}, nil, 0) != nil; !isFull {
 			held = append(held, operation)
 		}
 		require.LessOrEqual(t, len(held), 8192)

@@ -85,14 +85,12 @@ func (r *tenantRequest) finishResponse(exchange *httpserver.Exchange, err error)
 
 func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant clustermap.Grant, path []byte) error {
 	operation := r.operation
-	if err := httpio.AdmitRequest(exchange, operation, grant.Tenant); err != nil {
-		return err
-	}
 	query, err := getTenantRoute(path).CheckRequest(exchange)
 	if exchange.IsPost() && string(path) != listPath && string(path) != usagePath {
 		err = cmp.Or(checkPostIsCopy(exchange), err)
 	}
-	if err != nil {
+	key, keyErr := parseKey(path, query)
+	if err := cmp.Or(httpio.AdmitRequest(exchange, operation, grant.Tenant, key), err, keyErr); err != nil {
 		return err
 	}
 	switch string(path) {
@@ -100,10 +98,6 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 		return serveKeys(exchange, operation, query)
 	case usagePath:
 		return serveUsage(exchange, operation, grant.Tenant)
-	}
-	key, err := parseKey(path, query)
-	if err != nil {
-		return err
 	}
 	switch {
 	case exchange.IsGet() || exchange.IsHead():
@@ -126,9 +120,12 @@ func serveKeys(exchange *httpserver.Exchange, operation *gateway.Operation, quer
 	return serveDeletePrefix(exchange, operation, query)
 }
 
-// parseKey takes keyQueryPath or a path with keyPathPrefix.
+// parseKey returns nil for a tenant's route that has no key.
 func parseKey(path []byte, query url.Values) ([]byte, error) {
-	if string(path) == keyQueryPath {
+	switch string(path) {
+	case listPath, usagePath:
+		return nil, nil
+	case keyQueryPath:
 		return []byte(query.Get("key")), nil
 	}
 	return httpio.DecodeKey(path[len(keyPathPrefix):])

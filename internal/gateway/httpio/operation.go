@@ -14,8 +14,8 @@ import (
 	"github.com/corvane/certkv/internal/gateway/inflight"
 )
 
-// AdmitRequest admits operation at the fixed cost of its request.
-func AdmitRequest(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
+// AdmitRequest admits operation at the fixed cost of its request. key is nil unless the request is for one key.
+func AdmitRequest(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account, key []byte) error {
 	exchange.SetTenantID(tenant.ID)
 	if len(exchange.Request.Header.Peek(affinity.RequestHeader)) > 0 {
 		if preferred, ok := operation.FindAffinity(tenant); ok {
@@ -23,9 +23,9 @@ func AdmitRequest(exchange *httpserver.Exchange, operation *gateway.Operation, t
 		}
 	}
 	if exchange.IsGet() || exchange.IsHead() {
-		return operation.Admit(tenant, admission.ReadCost)
+		return operation.Admit(tenant, key, admission.ReadCost)
 	}
-	return operation.Admit(tenant, admission.GetWriteCost(exchange.Request.Header.ContentLength()))
+	return operation.Admit(tenant, key, admission.GetWriteCost(exchange.Request.Header.ContentLength()))
 }
 
 // RecordOutcome follows the setting of the response to a tenant's request.

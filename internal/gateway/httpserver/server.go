@@ -66,7 +66,7 @@ func Start(loop *eventloop.Loop, listener net.Listener, tlsConfig *tls.Config, h
 
 func (s *Server) acceptConnections() {
 	defer close(s.stopped)
-	acceptor := socket.NewAcceptor(s.listener)
+	acceptor := s.newAcceptor()
 	for {
 		connection, err := acceptor.Accept()
 		if errors.Is(err, net.ErrClosed) {

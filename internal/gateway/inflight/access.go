@@ -42,18 +42,20 @@ func (r *Request) ConfirmGrant() error {
 
 // SharedGrant is the authentication of a batch, made once all of it has arrived.
 type SharedGrant struct {
-	grant        clustermap.Grant
-	adminTokenID string
+	grant          clustermap.Grant
+	adminTokenID   string
+	callerDeadline time.Time
 }
 
 // ShareGrant follows Authenticate. An admin's grant names the tenant for which it acts.
 func (r *Request) ShareGrant(grant clustermap.Grant) *SharedGrant {
-	return &SharedGrant{grant, r.adminTokenID}
+	return &SharedGrant{grant, r.adminTokenID, r.callerDeadline}
 }
 
 // AcceptGrant is Authenticate for an operation of a batch.
 func (r *Request) AcceptGrant(shared *SharedGrant) (clustermap.Grant, error) {
 	r.grant, r.isAuthenticated, r.adminTokenID = shared.grant, true, shared.adminTokenID
+	r.limitCallerDeadline(shared.callerDeadline)
 	return shared.grant, r.CheckDeadline()
 }
 

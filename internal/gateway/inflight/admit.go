@@ -1,18 +1,26 @@
 package inflight
 
 import (
+	"net/http"
+	"time"
+
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 // Admit makes the request one of tenant, and waits until it may start. It refuses with 429 or 503.
-func (r *Request) Admit(tenant clustermap.Account, cost admission.Cost) (err error) {
-	r.Tenant = tenant
+// key is nil unless the request is for one key. It only selects the lane, and need not be valid.
+func (r *Request) Admit(tenant clustermap.Account, key []byte, cost admission.Cost) (err error) {
+	r.Tenant, r.hasKey = tenant, key != nil
 	if err := r.checkRateLimit(); err != nil {
 		return err
 	}
-	if err := r.waitToStart(); err != nil {
+	r.indexKey = wire.AppendIndexKey(r.indexKey[:0], tenant.ID, key)
+	lane := admission.LaneID{GroupID: r.admitter.Maps.Get().FindIndexGroup(r.indexKey), IsWrite: cost >= admission.WriteCost}
+	if err := r.waitToStart(lane); err != nil {
 		return err
 	}
 	if err := r.WaitForShare(admission.RequestWork, cost); err != nil {
@@ -22,21 +30,40 @@ func (r *Request) Admit(tenant clustermap.Account, cost admission.Cost) (err err
 	return err
 }
 
-// waitToStart applies to a connection's own request. The operations of a batch are cheap to refuse, so they wait only
-// if they have turned out to be slow.
-func (r *Request) waitToStart() error {
-	if r.IsBulkPart() || r.Input.IsBatched() && !r.admitter.Loop.IsBacklogged() || r.admitter.Scheduler.TryStart() {
+func (r *Request) waitToStart(lane admission.LaneID) (err error) {
+	if r.IsBulkPart() {
 		return nil
 	}
-	defer r.EndStage(StageQueue)
-	return r.admitter.Scheduler.WaitToStart(r.Describe())
+	r.slot.Release()
+	var ok bool
+	if r.slot, ok = r.admitter.Scheduler.TryStart(r.Tenant.ID, lane, r.Input.IsBatched()); !ok {
+		request := r.Describe()
+		request.Age = limits.AnswerTimeout - time.Until(r.Deadline)
+		r.slot, err = r.admitter.Scheduler.WaitToStart(request, lane)
+		r.EndStage(StageQueue)
+	}
+	r.timing.started = r.timing.assigned
+	return err
+}
+
+// recordService tells the window about a request whose latency shows the queues of other nodes.
+func (r *Request) recordService(outcome Outcome, elapsed time.Duration) {
+	stages := &r.timing.stages
+	if r.hasKey && outcome.Status < http.StatusInternalServerError && stages[StageIndex] > 0 && stages[StageRetry] == 0 {
+		latency := elapsed - r.timing.started - stages[StageReceive]
+		r.slot.RecordService(latency, outcome.ReceivedBytes+outcome.SentBytes, r.StartedAt.Add(elapsed))
+	}
 }
 
 func (r *Request) isAdmitted() bool { return r.requestLease.GetSize() > 0 }
 
 // Describe returns what the scheduler needs to let the request wait.
 func (r *Request) Describe() admission.Request {
-	return admission.Request{TenantID: r.Tenant.ID, Task: r.Task, Client: r.Input, Deadline: r.Deadline}
+	request := admission.Request{TenantID: r.Tenant.ID, Task: r.Task, Client: r.Input, Deadline: r.Deadline}
+	if r.hasShortTimeout() {
+		request.Timeout = max(time.Until(r.callerDeadline), time.Nanosecond)
+	}
+	return request
 }
 
 // WaitForShare charges cost to the tenant, and waits until the work may start.

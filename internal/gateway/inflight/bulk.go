@@ -23,8 +23,8 @@ func (r *Request) RunConcurrently(timed Stage, count int, run func(worker *Reque
 	failures := make([]error, count)
 	work := func(worker *Request) {
 		for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
-			if time.Now().After(r.Deadline) {
-				failures[index] = apierror.Unavailablef("key %d of %d was not started within %s", index+1, count, limits.AnswerTimeout)
+			if time.Now().After(r.getWorkDeadline()) {
+				failures[index] = apierror.Unavailablef("key %d of %d was not started within %s or X-Timeout-Ms", index+1, count, limits.AnswerTimeout)
 			} else {
 				failures[index] = run(worker, index)
 			}
@@ -65,6 +65,7 @@ func (r *Request) beginPart() *Request {
 	part := partPool.Get().(*Request)
 	part.Begin(r.admitter, nil, nil, r.StartedAt)
 	part.grant, part.isAuthenticated, part.Tenant, part.Deadline = r.grant, r.isAuthenticated, r.Tenant, r.Deadline
+	part.callerDeadline = r.callerDeadline
 	return part
 }
 

@@ -40,9 +40,13 @@ type Request struct {
 	// Reservation is the request's part of the memory budget.
 	Reservation fairshare.Lease
 
-	admitter     *Admitter
-	timing       timing
-	requestLease fairshare.Lease
+	admitter       *Admitter
+	timing         timing
+	requestLease   fairshare.Lease
+	slot           admission.Slot
+	hasKey         bool
+	indexKey       []byte    // that selected the lane
+	callerDeadline time.Time // zero without SetTimeout
 
 	grant           clustermap.Grant // valid if isAuthenticated
 	isAuthenticated bool
@@ -54,7 +58,7 @@ type Request struct {
 // Begin starts the timer of a request that the gateway noticed at startedAt. r is new or closed.
 func (r *Request) Begin(admitter *Admitter, task *eventloop.Task, input Input, startedAt time.Time) {
 	r.admitter, r.Task, r.Input, r.StartedAt = admitter, task, input, startedAt
-	r.timing, r.Tenant = timing{}, clustermap.Account{}
+	r.timing, r.Tenant, r.callerDeadline = timing{}, clustermap.Account{}, time.Time{}
 	r.updateDeadline()
 	admitter.Loop.Pacing.CountRequests(1)
 }
@@ -63,6 +67,7 @@ func (r *Request) Begin(admitter *Admitter, task *eventloop.Task, input Input, s
 func (r *Request) Close() {
 	r.Reservation.Release()
 	r.requestLease.Release()
+	r.slot.Release()
 	r.Task, r.Input, r.isAuthenticated, r.adminTokenID, r.token = nil, nil, false, "", r.token[:0]
 }
 
@@ -82,6 +87,9 @@ func (r *Request) CheckDeadline() error {
 		return apierror.Errorf(apierror.KindUnavailable, "request_expired",
 			"the request did not take effect: it waited up to %s in the gateway; the limit is %s",
 			(limits.AnswerTimeout + excess).Round(time.Millisecond), limits.AnswerTimeout)
+	}
+	if err := r.CheckTimeout(); err != nil {
+		return err
 	}
 	if err := r.checkPauseAt(local); err != nil {
 		return err

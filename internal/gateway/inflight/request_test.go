@@ -21,7 +21,7 @@ func beginRequest(t *testing.T) *Request {
 	request := &Request{}
 	request.Begin(admitter, base.Loop.AdoptGoroutine(), fakecluster.FixedArrival(time.Now()), time.Now())
 	t.Cleanup(request.Close)
-	require.NoError(t, request.Admit(clustermap.Account{ID: 1}, admission.ReadCost))
+	require.NoError(t, request.Admit(clustermap.Account{ID: 1}, nil, admission.ReadCost))
 	return request
 }
 

@@ -64,7 +64,7 @@ func (r *Request) waitToRetry(backoff int) bool {
 	if delay == routing.RetryDelay {
 		delay = min(max(delay, (limits.AnswerTimeout-remaining)/ageToRetryDelayRatio), MaxRetryDelay)
 	}
-	if remaining <= delay {
+	if time.Until(r.getWorkDeadline()) <= delay {
 		return false
 	}
 	r.admitter.metrics.retries.Inc()

@@ -33,6 +33,7 @@ const (
 // timing divides the time since a request's arrival among its stages.
 type timing struct {
 	assigned time.Duration
+	started  time.Duration // when the request left the backlog
 	stages   [stageCount]time.Duration
 }
 
@@ -66,6 +67,8 @@ type Outcome struct {
 // RecordOutcome counts a tenant request whose response is about to start, and logs it if it was slow or failed.
 func (r *Request) RecordOutcome(outcome Outcome, requestID []byte, failure error) {
 	a, elapsed := r.admitter, time.Since(r.StartedAt)
+	r.callerDeadline = time.Time{} // It must not truncate the response.
+	r.recordService(outcome, elapsed)
 	a.metrics.recordRequest(outcome.Kind, outcome.Status, elapsed)
 	if r.isAdmitted() && r.adminTokenID != "" {
 		r.LogAdminUse(outcome.Kind)

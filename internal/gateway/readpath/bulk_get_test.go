@@ -34,5 +34,5 @@ func TestRestartedBulkGetIsNotChargedAgain(t *testing.T) {
 	operation.request.Tenant.RequestsPerSecond = 1
 	_, err := operation.GetMany([][]byte{[]byte("a"), []byte("b"), []byte("c")}, body.MaxSize, 1)
 	require.NoError(t, err)
-	require.NoError(t, c.beginOperation(t).request.Admit(operation.request.Tenant, admission.ReadCost))
+	require.NoError(t, c.beginOperation(t).request.Admit(operation.request.Tenant, nil, admission.ReadCost))
 }

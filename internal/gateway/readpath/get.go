@@ -1,6 +1,8 @@
 package readpath
 
 import (
+	"cmp"
+
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
@@ -84,7 +86,7 @@ func (r *Reader) readValue(head *wire.Head, selected body.Range) (Value, error) 
 			err = r.request.ReserveMemory(size)
 		}
 	}
-	if err != nil {
+	if err := cmp.Or(err, r.request.CheckTimeout()); err != nil {
 		return Value{}, err
 	}
 	return r.readBody(head, r.getValueCopies(), selected, &r.request.Reservation)

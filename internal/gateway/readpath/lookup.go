@@ -55,7 +55,7 @@ func (r *Reader) takeHead(destination *wire.Head) (head *wire.Head, err error) {
 			continue
 		}
 		if endOffset := request.GetAssignedTime(); !request.IsBulkPart() {
-			r.service.scheduler.RecordLookup(endOffset-startOffset, request.StartedAt.Add(endOffset))
+			r.service.scheduler.RecordLookup(r.lookup.LeaderID, endOffset-startOffset, request.StartedAt.Add(endOffset))
 		}
 		if len(encoded) == 0 {
 			return nil, apierror.ErrNotFound

@@ -51,6 +51,9 @@ func (r *request) serve(path []byte) (err error) {
 	if r.route, err = parseRoute(path); err != nil {
 		return err
 	}
+	if err := httpio.ApplyTimeout(r.Exchange, r.operation); err != nil {
+		return err
+	}
 	r.token = getToken(r.Exchange)
 	r.attempt = r.identifyAttempt()
 	if r.grant, err = r.operation.Authenticate(r.token); err != nil {
@@ -72,7 +75,8 @@ func (r *request) serve(path []byte) (err error) {
 	if r.tenant, err = r.findTenant(); err != nil {
 		return err
 	}
-	if err := httpio.AdmitRequest(r.Exchange, r.operation, r.tenant); err != nil {
+	key, _ := httpio.DecodeKey(r.route.encodedKey) // The key's route reports an invalid one.
+	if err := httpio.AdmitRequest(r.Exchange, r.operation, r.tenant, key); err != nil {
 		return err
 	}
 	return r.serveKeyRoute()

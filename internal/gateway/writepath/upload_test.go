@@ -97,7 +97,7 @@ type congestingReader struct{ scheduler *admission.Scheduler }
 // Read ends windows in the future, so that real time neither ends another nor pays for any work.
 func (r congestingReader) Read([]byte) (int, error) {
 	now := time.Now().Add(time.Hour)
-	for r.scheduler.RecordLookup(0, now); !r.scheduler.IsCharging(); r.scheduler.RecordLookup(time.Second, now) {
+	for r.scheduler.RecordLookup(1, 0, now); !r.scheduler.IsCharging(); r.scheduler.RecordLookup(1, time.Second, now) {
 		for _, tenantID := range []uint64{2, 3} {
 			if err := r.scheduler.WaitForShare(admission.Request{TenantID: tenantID}, admission.RequestWork, admission.ReadCost); err != nil {
 				return 0, err

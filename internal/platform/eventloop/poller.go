@@ -27,6 +27,9 @@ var processStart = time.Now()
 // GetInstant returns the current Instant.
 func GetInstant() Instant { return int64(time.Since(processStart)) + 1 }
 
+// ConvertTime is the inverse of ConvertInstant.
+func ConvertTime(t time.Time) Instant { return int64(t.Sub(processStart)) }
+
 // ConvertInstant returns instant as a time.
 func ConvertInstant(instant Instant) time.Time { return processStart.Add(time.Duration(instant)) }
 

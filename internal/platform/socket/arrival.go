@@ -103,20 +103,25 @@ func NewAcceptor(bound net.Listener) *Acceptor {
 // Accept waits for the next connection.
 func (a *Acceptor) Accept() (net.Conn, error) {
 	for {
-		if a.pendingCount <= 0 {
-			a.countPending()
-		}
-		_ = a.listener.SetDeadline(time.Now().Add(idleCheckInterval)) // Accept reports a closed listener
-		connection, err := a.listener.Accept()
-		if err == nil {
-			connection.(*Conn).queuedSince = a.pendingSince
-			a.pendingCount--
-		}
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
+		if connection, err := a.acceptUntil(time.Now().Add(idleCheckInterval)); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return connection, err
 		}
+	}
+}
+
+func (a *Acceptor) acceptUntil(deadline time.Time) (net.Conn, error) {
+	if a.pendingCount <= 0 {
+		a.countPending()
+	}
+	_ = a.listener.SetDeadline(deadline) // Accept reports a closed listener
+	connection, err := a.listener.Accept()
+	if err == nil {
+		connection.(*Conn).queuedSince = a.pendingSince
+		a.pendingCount--
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		a.pendingCount = min(a.pendingCount, a.listener.countQueued())
 	}
+	return connection, err
 }
 
 // countPending lets the bound advance even if the queue is never empty.

@@ -52,6 +52,11 @@ func (p *Poller) EvictExcess(limit int) (hasDescriptors bool) {
 	return hasDescriptors
 }
 
+// CountSpareConnections returns how many more connections fit within limit and the unreserved descriptors.
+func (p *Poller) CountSpareConnections(limit int) int {
+	return min(limit, p.getDescriptorCount()-waitDescriptorCount*int(p.waitingCount.Load())) - p.Count()
+}
+
 func (p *Poller) abortEvicted() {
 	for connection := range p.connections {
 		if connection.isEvicted && connection.isWaiting.Load() {

@@ -39,5 +39,5 @@ func Admit(t *testing.T, request *inflight.Request) {
 	t.Helper()
 	_, err := request.AcceptGrant(request.ShareGrant(clustermap.Grant{}))
 	require.NoError(t, err)
-	require.NoError(t, request.Admit(clustermap.Account{ID: 1}, admission.ReadCost))
+	require.NoError(t, request.Admit(clustermap.Account{ID: 1}, nil, admission.ReadCost))
 }

@@ -1,0 +1,50 @@
+package inflight
+
+import (
+	"time"
+
+	"github.com/corvane/certkv/internal/gateway/apierror"
+)
+
+// maxArrivalError is how much earlier than a request's arrival Input.GetArrivalTime can be on an idle gateway.
+const maxArrivalError = 250 * time.Millisecond
+
+var errTimedOut = apierror.Errorf(apierror.KindUnavailable, "request_expired", "the request did not take effect: its X-Timeout-Ms has passed")
+
+// SetTimeout makes each stage drop the request once timeout has passed since its arrival. It follows Begin.
+//
+// Deadline stays as it is. The calls in progress serve other requests too, and a write's deadline in its group
+// decides how long its result is kept, so one caller's timeout shortens neither.
+func (r *Request) SetTimeout(timeout time.Duration) {
+	arrivedAt := r.Input.GetArrivalTime().Add(maxArrivalError)
+	if r.StartedAt.Before(arrivedAt) {
+		arrivedAt = r.StartedAt
+	}
+	r.limitCallerDeadline(arrivedAt.Add(timeout))
+}
+
+func (r *Request) limitCallerDeadline(deadline time.Time) {
+	if !deadline.IsZero() && (r.callerDeadline.IsZero() || deadline.Before(r.callerDeadline)) {
+		r.callerDeadline = deadline
+	}
+}
+
+func (r *Request) hasShortTimeout() bool {
+	return !r.callerDeadline.IsZero() && r.callerDeadline.Before(r.Deadline)
+}
+
+// getWorkDeadline returns the time after which no wait continues and no attempt starts.
+func (r *Request) getWorkDeadline() time.Time {
+	if r.hasShortTimeout() {
+		return r.callerDeadline
+	}
+	return r.Deadline
+}
+
+// CheckTimeout refuses a request that has had no effect, if the timeout of SetTimeout has passed.
+func (r *Request) CheckTimeout() error {
+	if !r.callerDeadline.IsZero() && time.Until(r.callerDeadline) <= 0 {
+		return errTimedOut
+	}
+	return nil
+}
