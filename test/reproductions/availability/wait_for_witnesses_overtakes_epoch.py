@@ -29,7 +29,8 @@ def check_scenario():
     with Cluster() as cluster:
         deleted, written = make_values("deleted", 3), make_values("written", 3)
         cluster.client.load_values(deleted)
-        if "--default-delay" not in sys.argv: cluster.run_command("settings", "--repair-delay", "5s")
+        if "--default-delay" not in sys.argv:
+            cluster.run_command("settings", "--repair-delay", "5s")
         for name in SPARE_NAMES:
             cluster.issue_credentials(name, f"d{name[1]}")
         cluster.kill_nodes("s2")
