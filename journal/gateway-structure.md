@@ -83,3 +83,21 @@ Allocations follow the number of rounds, and differ by up to 0.2 in either direc
 The cause was not found. The first guess was the build profile, which names the old functions, but the difference remains without it.
 The second was cache misses on the waiting get's further objects. Passing the request by reference gained nothing measurable, and stays because
 it is one copy fewer. The last row gained nothing either, and was dropped.
+
+## The whole restructuring
+
+1057e963 has the split, the typed commands, both checksums, the packages for clocks, witnesses and peer health, and the fixes of the losses, but no speed work.
+It ran alternately with 33871786 on a quiet machine of 32 cores: `mixed` with 60,000 keys at 30,000/s, servers on 8 cores, 10 s per run, each with its own generator.
+
+| pair | 33871786, operations per CPU-second | 1057e963 | seconds that the virtual CPUs waited for the host |
+|--:|--:|--:|--:|
+| 1 | 8,259 | 9,362 | 0.2, 0.1 |
+| 2 | 9,617 | 9,335 | 0.1, 0.1 |
+| 3 | 9,241 | 9,525 | 0.1, 0.1 |
+| 4 | 8,701 | 7,431 | 0.2, 11.5 |
+| 5 | 7,763 | 7,229 | 9.0, 7.0 |
+
+No difference shows, but these runs could hide one of about 10%. The p99 of puts was 37 to 42 ms in both.
+
+The product's Go code, without tests, generated code and the simulation, grew from 71,280 to 76,453 lines that are not blank. The review expected about 1,200 fewer from the restructuring alone.
+The count includes the fixes' new behavior, and the conversions that the rolling upgrade needs.
