@@ -14,6 +14,8 @@ The default cache now grows by 1/64 of the node's tables, which is about 4 bytes
 
 A first run took over 350 µs at every size, because the store had more tables than the 1,000 that Pebble keeps open. A compacted group of 133 million keys has a few hundred (calculated).
 
+[index-format](index-format.md) has later measurements of the filters, with fewer layers, and removes the limit on open tables.
+
 ## A restarted leader
 
 A preferred leader took its group back 2 s after it answered, by when it had been [warmed](cold-leaders.md) with at most 8,192 keys. The delay is now 1 s per 256 MiB of the store, up to 2 minutes.
