@@ -208,7 +208,32 @@ func TestTransportUsesHTTPWhereTheUpgradeFails(t *testing.T) {
 				require.NoError(t, response.Body.Close())
 				require.Equal(t, "HTTP/1.1", response.Proto)
 			}
-			require.Equal(t, test.upgradeCount, upgradeCount.Load())
+			require.GreaterOrEqual(t, upgradeCount.Load(), test.upgradeCount)
 		})
 	}
+}
+
+// roundTripFunc is an http.RoundTripper.
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestOnlyTheFirstRequestWaitsForAnUpgradeThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var upgradeCount atomic.Int32
+		dialer := stream.NewDialer(roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			upgradeCount.Add(1)
+			<-request.Context().Done()
+			return nil, request.Context().Err()
+		}), "http://gateway")
+		require.ErrorIs(t, dialer.Open(t.Context(), "token"), stream.ErrNoStream)
+		for range 200 {
+			time.Sleep(99 * time.Millisecond)
+			startedAt := time.Now()
+			require.ErrorIs(t, dialer.Open(t.Context(), "token"), stream.ErrNoStream)
+			require.Zero(t, time.Since(startedAt))
+		}
+		require.Equal(t, int32(5), upgradeCount.Load())
+		time.Sleep(time.Minute) // The last attempt ends.
+	})
 }

@@ -15,8 +15,9 @@ import (
 
 const (
 	upgradeTimeout = 3 * time.Second
-	// After a gateway or a proxy has refused an upgrade, the next one follows after refusalDelay.
-	refusalDelay = 10 * time.Second
+	// After a gateway or a proxy has refused an upgrade, the next one follows after refusalDelay. No request waits for
+	// that one, because it may be refused as slowly.
+	refusalDelay = 2 * time.Second
 )
 
 // ErrNoStream means that the request was not sent, and needs plain HTTP.
@@ -31,7 +32,7 @@ type Dialer struct {
 	mutex        sync.Mutex
 	pending      *dialAttempt // may be nil
 	refusedUntil time.Time
-	refusal      error
+	refusal      error // nil unless the last attempt was refused
 }
 
 type dialAttempt struct {
@@ -77,19 +78,18 @@ func (d *Dialer) Start(ctx context.Context, call *Call, request Request, getAuth
 // Open waits for a stream, or returns ErrNoStream. authorization is the value of an Authorization header.
 func (d *Dialer) Open(ctx context.Context, authorization string) error {
 	d.mutex.Lock()
-	switch {
-	case d.IsOpen():
+	if d.IsOpen() {
 		d.mutex.Unlock()
 		return nil
-	case time.Now().Before(d.refusedUntil):
-		defer d.mutex.Unlock()
-		return d.refusal
-	case d.pending == nil:
+	}
+	if d.pending == nil && !time.Now().Before(d.refusedUntil) {
 		d.pending = &dialAttempt{done: make(chan struct{})}
 		go d.runAttempt(d.pending, authorization)
 	}
-	attempt := d.pending
-	d.mutex.Unlock()
+	attempt, refusal := d.pending, d.refusal
+	if d.mutex.Unlock(); refusal != nil {
+		return refusal
+	}
 	select {
 	case <-attempt.done:
 		return attempt.err
@@ -102,7 +102,7 @@ func (d *Dialer) runAttempt(attempt *dialAttempt, authorization string) {
 	conn, isRefused, err := d.openConn(authorization)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if err == nil {
+	if d.refusal = nil; err == nil {
 		d.current.Store(conn)
 	} else if attempt.err = fmt.Errorf("%w: %w", ErrNoStream, err); isRefused {
 		d.refusedUntil, d.refusal = time.Now().Add(refusalDelay), attempt.err
