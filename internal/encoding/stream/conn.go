@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -159,6 +160,7 @@ func (c *Conn) writeFrames() {
 		case <-c.closed:
 			return
 		}
+		runtime.Gosched() // Otherwise this runs ahead of the other callers that are ready, and each gets a write of its own.
 		c.mutex.Lock()
 		output := c.output.TakeOutput(isSlow)
 		if c.output.HasOutput() {

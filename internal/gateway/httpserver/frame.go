@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/valyala/fasthttp"
 
@@ -52,11 +53,13 @@ func (e *Exchange) parseFrameHeader(text []byte) (length int, err error) {
 			continue
 		}
 		name, value, isField := bytes.Cut(line, []byte(":"))
-		if !isField || len(name) == 0 || bytes.ContainsAny(name, " \t") || hasControl(line) {
+		if !isField || len(name) == 0 || slices.ContainsFunc(name, isBlank) || hasControl(line) {
 			return 0, fmt.Errorf("the header field %.30q is malformed", name)
 		}
-		if err := cmp.Or(counter.countFields(line), counter.countFields(lineEnd)); err != nil {
-			return 0, err
+		if len(fields) > maxHeaderFields { // Each field that counts has at least one byte.
+			if err := cmp.Or(counter.countFields(line), counter.countFields(lineEnd)); err != nil {
+				return 0, err
+			}
 		}
 		value = bytes.Trim(value, " \t")
 		if len(name) != len(fasthttp.HeaderContentLength) || !bytes.EqualFold(name, []byte(fasthttp.HeaderContentLength)) {
@@ -71,6 +74,8 @@ func (e *Exchange) parseFrameHeader(text []byte) (length int, err error) {
 	}
 	return length, nil
 }
+
+func isBlank(character byte) bool { return character == ' ' || character == '\t' }
 
 // getResponseFrame is writeResponse for an operation of a batch. The result is valid until finish.
 func (e *Exchange) getResponseFrame() batch.Frame {
