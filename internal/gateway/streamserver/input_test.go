@@ -1,0 +1,106 @@
+package streamserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/encoding/stream"
+	"github.com/corvane/certkv/internal/platform/fairshare"
+)
+
+// promptArrival is an arrival time after which no input has waited, however slowly a test runs.
+var promptArrival = time.Now().Add(time.Hour)
+
+// newUnconnectedSession starts no tasks, so its requests stay open and its output stays queued.
+func newUnconnectedSession(server *Server, shareID uint64) *session {
+	return &session{server: server, shareID: shareID, requests: map[uint32]*Request{}, credit: requestCredit}
+}
+
+func (s *session) receiveFrame(t *testing.T, frame stream.Frame, arrivalTime time.Time) {
+	_, err := s.handleFrames(stream.AppendFrame(nil, frame), arrivalTime)
+	require.NoError(t, err)
+}
+
+func (s *session) takeFrames(t *testing.T) (frames []stream.Frame) {
+	s.addControlFramesLocked()
+	for output := s.output.TakeOutput(false); len(output) > 0; {
+		frame, length, err := stream.DecodeFrame(output)
+		require.NoError(t, err)
+		require.Positive(t, length)
+		frames, output = append(frames, frame), output[length:]
+	}
+	return frames
+}
+
+func newMessage(id uint32) stream.Frame {
+	return stream.Frame{Type: stream.TypeMessage, IsLast: true, ID: id}
+}
+
+func TestRequestsBehindAPauseAreOldUntilTheLatestPong(t *testing.T) {
+	s, now := newUnconnectedSession(New(nil, nil), 1), time.Now()
+	pausedAt := now.Add(-time.Minute)
+	s.receiveFrame(t, newMessage(1), pausedAt)
+	s.receiveFrame(t, newMessage(2), now.Add(-2*minHoldBackTime))
+	pings := s.takeFrames(t)
+	require.Len(t, pings, 2)
+	s.receiveFrame(t, stream.Frame{Type: stream.TypePong, ID: pings[0].ID}, promptArrival)
+	s.receiveFrame(t, newMessage(3), promptArrival)
+	require.Equal(t, pausedAt, s.requests[3].GetArrivalTime())
+	s.receiveFrame(t, stream.Frame{Type: stream.TypePong, ID: pings[1].ID}, promptArrival)
+	s.receiveFrame(t, newMessage(4), promptArrival)
+	require.Equal(t, promptArrival, s.requests[4].GetArrivalTime())
+}
+
+func TestStreamsOfOneTenantLeaveMemoryForOthers(t *testing.T) {
+	server := New(nil, nil)
+	server.requestMemory = fairshare.NewPool(100 * requestOverheadBytes)
+	countAccepted := func(shareID uint64, requestCount uint32) int {
+		s := newUnconnectedSession(server, shareID)
+		for id := range requestCount {
+			s.receiveFrame(t, newMessage(id+1), promptArrival)
+		}
+		var resetCount int
+		for _, frame := range s.takeFrames(t) {
+			if frame.Type == stream.TypeReset {
+				resetCount++
+			}
+		}
+		require.Equal(t, int(requestCount), len(s.requests)+resetCount)
+		require.Equal(t, requestCredit, len(s.requests)+s.credit)
+		return len(s.requests)
+	}
+	require.Equal(t, []int{90, 0, 5}, []int{countAccepted(1, 1000), countAccepted(1, 1000), countAccepted(2, 5)})
+}
+
+func TestPingsQueueOnePong(t *testing.T) {
+	s := newUnconnectedSession(New(nil, nil), 1)
+	for id := range uint32(1000) {
+		s.receiveFrame(t, stream.Frame{Type: stream.TypePing, ID: id}, promptArrival)
+	}
+	frames := s.takeFrames(t)
+	require.Len(t, frames, 1)
+	require.Equal(t, uint32(999), frames[0].ID)
+}
+
+func FuzzHandleFrames(f *testing.F) {
+	upload := stream.Frame{Type: stream.TypeMessage, ID: 1, Header: []byte("PUT /v1/keys/a\r\n")}
+	for frameType := range stream.Type(10) {
+		for _, body := range []string{"", "body"} {
+			f.Add(stream.AppendFrame(stream.AppendFrame(nil, upload), stream.Frame{Type: frameType, ID: 1, Body: []byte(body)}))
+		}
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		s := newUnconnectedSession(New(nil, nil), 1)
+		rest, _ := s.handleFrames(input, promptArrival)
+		require.Less(t, len(rest), stream.MaxFrameBytes)
+		require.Equal(t, requestCredit, len(s.requests)+s.credit)
+		for _, request := range s.requests {
+			require.Zero(t, request.body.Len(), "data was accepted without credit")
+			request.Close()
+		}
+		releaseLeases(s.unsentLeases)
+		require.Zero(t, s.server.requestMemory.GetUsed())
+	})
+}
