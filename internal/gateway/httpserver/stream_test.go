@@ -253,3 +253,8 @@ func TestShutdownEndsAStreamThatIgnoresTheDrain(t *testing.T) {
 	require.NoError(t, c.Conn.(*net.TCPConn).Close())
 	require.NoError(t, s.shutDown())
 }
+
+// A restore and an import keep up to 4,096 puts of one tenant in flight, and a tenant gets half of the credit.
+func TestStreamHasCreditForTheConcurrencyOfARestore(t *testing.T) {
+	require.Greater(t, newTestServer(t).openStream().credit/2, 4096)
+}
