@@ -165,7 +165,7 @@ func (l *lane) selectWaiter(queue *tenantQueue, now eventloop.Instant) *startWai
 // getOrderedWait returns the longest wait after which a response is in time. timeout is 0 if it is unknown.
 func (l *lane) getOrderedWait(timeout time.Duration) time.Duration {
 	timeout = min(cmp.Or(timeout, defaultTimeout), defaultTimeout)
-	return max(time.Duration(orderedTimeoutFraction*float64(timeout))-l.latency*3/2, timeout/4)
+	return max(time.Duration(orderedTimeoutFraction*float64(timeout))-l.latency*5/2, timeout/4)
 }
 
 func (t *tenantQueue) recordTimeout(timeout time.Duration) {

@@ -14,7 +14,7 @@ const (
 	// Accepts are limited once this many clients have left the backlog in one overload.
 	minHangupCount = 64
 	// The connections per second and core while the backlog is late, and while it is long but in order.
-	lateAcceptRate, orderedAcceptRate = 200, 1000
+	lateAcceptRate, orderedAcceptRate = 200, 500
 )
 
 // overloadDetector finds out whether clients time out in the backlog. They come back on new connections, which cost more

@@ -18,8 +18,9 @@ const (
 	// The floor is as many requests as have floorBytes, within these bounds.
 	minFloor, maxFloor = 4, 256
 	floorBytes         = 4 << 20
-	// Without a backlog or queueing, the base size doubles up to openSize, which leaves room for a burst.
-	openSize = 1024
+	// Without a backlog or queueing, the base size doubles up to this many floors, or maxOpenSize.
+	// That leaves room for a burst.
+	openFloorCount, maxOpenSize = 16, 1024
 
 	minSampleTime, maxSampleTime = 100 * time.Millisecond, time.Second
 )
@@ -47,7 +48,7 @@ type window struct {
 }
 
 func (w *window) reset(now eventloop.Instant) {
-	w.floor, w.baseSize, w.resizedAt = maxFloor, openSize, now
+	w.floor, w.baseSize, w.resizedAt = maxFloor, maxOpenSize, now
 	w.size.Store(w.baseSize)
 	w.resizeAt.Store(now + int64(minSampleTime))
 }
@@ -87,7 +88,7 @@ func (w *window) resizeIfDue(now eventloop.Instant) {
 	if factor < 1 { // A burst of responses is no reason to lengthen a queue.
 		baseSize, maxSize = min(baseSize, w.baseSize), max(w.size.Load(), w.floor)
 	} else if w.waiterCount.Load() == 0 {
-		baseSize = max(baseSize, min(2*w.baseSize, openSize))
+		baseSize = max(baseSize, min(2*w.baseSize, openFloorCount*w.floor, maxOpenSize))
 	}
 	w.baseSize = max(baseSize, w.floor)
 	w.size.Store(min(w.baseSize+max(inFlightCount-int64(inServiceCount), 0), maxSize))
