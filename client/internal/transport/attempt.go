@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -18,13 +19,18 @@ import (
 	"github.com/corvane/certkv/internal/encoding/stream"
 )
 
+// A gateway drops a request after gatewayTimeout without being told.
+const gatewayTimeout = 9 * time.Second
+
 type attemptResult struct {
 	err            error
 	isRetryable    bool
 	mayHaveApplied bool
 	// isGatewayFault means that another gateway may do better at once.
 	isGatewayFault bool
-	retryAfter     time.Duration
+	// isOverload means that the gateway had no time for the request.
+	isOverload bool
+	retryAfter time.Duration
 }
 
 func (t *Transport) attempt(ctx context.Context, baseURL string, request *Request) attemptResult {
@@ -78,6 +84,7 @@ func classifyResponse(err *Error) attemptResult {
 	isRefusal := err.StatusCode == http.StatusServiceUnavailable && err.Code != ""
 	return attemptResult{
 		err: err, retryAfter: err.RetryAfter, isGatewayFault: isServerError, mayHaveApplied: isServerError && !isRefusal,
+		isOverload:  isRefusal && err.Code == "overloaded",
 		isRetryable: isServerError || err.StatusCode == http.StatusTooManyRequests || err.StatusCode == http.StatusRequestTimeout,
 	}
 }
@@ -106,6 +113,9 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	}
 	if request.IsLongRunning {
 		outgoing.Header.Set(progress.Header, "1")
+	}
+	if deadline, exists := ctx.Deadline(); exists && time.Until(deadline) < gatewayTimeout {
+		outgoing.Header.Set("X-Timeout-Ms", strconv.FormatInt(max(time.Until(deadline).Milliseconds(), 0), 10))
 	}
 	if len(request.Body) > 0 {
 		outgoing.ContentLength, outgoing.Body = int64(len(request.Body)), newRequestBody(request.Body, onProgress)

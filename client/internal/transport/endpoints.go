@@ -27,8 +27,8 @@ func (e *endpoint) tryUse(now int64) bool {
 }
 
 // chooseEndpoint follows the tenant's preference, or else rotates. It skips the gateways that failed recently, and if
-// all did, it takes the oldest failure.
-func (t *Transport) chooseEndpoint() *endpoint {
+// all did, it takes the oldest failure. It also skips overloaded, which may be nil, unless that is the only one.
+func (t *Transport) chooseEndpoint(overloaded *endpoint) *endpoint {
 	now, first := time.Now().UnixNano(), t.nextIndex.Add(1)
 	position, hasPreference := t.preference.DrawPosition()
 	var oldest *endpoint
@@ -36,6 +36,9 @@ func (t *Transport) chooseEndpoint() *endpoint {
 		candidate := &t.endpoints[(first+uint64(rank))%uint64(len(t.endpoints))]
 		if hasPreference {
 			candidate = &t.endpoints[position.GetEndpointIndex(rank, len(t.endpoints))]
+		}
+		if candidate == overloaded && len(t.endpoints) > 1 {
+			continue
 		}
 		if candidate.tryUse(now) {
 			t.nextIndex.Add(uint64(rank))

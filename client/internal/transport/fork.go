@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// Fork returns a transport for another tenant. It shares everything but the write deadline and the affinity, which are per tenant.
+// Fork returns a transport for another tenant. It shares everything but the write deadline, the affinity and the retry budget, which are per tenant.
 func (t *Transport) Fork() *Transport {
 	fork := &Transport{config: t.config, authorization: t.authorization, connections: t.connections, streams: t.streams, endpoints: t.endpoints}
 	fork.nextIndex.Store(t.nextIndex.Add(1))

@@ -101,6 +101,7 @@ type Transport struct {
 	nextIndex     atomic.Uint64
 	deadlines     deadlineCache
 	unknownCalls  unknownCalls
+	retryBudget   retryBudget
 }
 
 // New checks config. It opens no connection.
@@ -158,11 +159,16 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 		return err
 	}
 	mayHaveApplied := request.isRepetition
+	t.retryBudget.recordCall()
+	var overloaded *endpoint
 	for attemptCount := 1; ; attemptCount++ {
-		gateway, receivedLength := t.chooseEndpoint(), request.resumption.maxLength
+		gateway, receivedLength := t.chooseEndpoint(overloaded), request.resumption.maxLength
 		result := t.attemptWithDeadline(ctx, gateway.baseURL, request, mayHaveApplied)
 		if ctx.Err() == nil {
-			gateway.recordAttempt(result.isGatewayFault)
+			gateway.recordAttempt(result.isGatewayFault && !result.isOverload) // An overload may concern only this tenant or key.
+		}
+		if result.isOverload {
+			overloaded = gateway
 		}
 		if result.err == nil || isStoredResult(result.err) {
 			return result.err
@@ -193,6 +199,7 @@ func (t *Transport) buildFinalError(ctx context.Context, request *Request, lastE
 }
 
 // waitToRetry reports whether another attempt may start. Each gateway gets one attempt before the first delay.
+// After an overload, it also waits for the retry budget.
 func (t *Transport) waitToRetry(ctx context.Context, result attemptResult, attemptCount int, deadline time.Time) bool {
 	var delay time.Duration
 	if !result.isGatewayFault || attemptCount >= len(t.endpoints) {
@@ -205,10 +212,14 @@ func (t *Transport) waitToRetry(ctx context.Context, result attemptResult, attem
 	if t.config.OnRetry != nil {
 		t.config.OnRetry(result.err)
 	}
-	select {
-	case <-time.After(delay):
-		return time.Now().Before(deadline)
-	case <-ctx.Done():
-		return false
+	for ; ; delay = min(maxBackoff/2+rand.N(maxBackoff/2), time.Until(deadline)) {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return false
+		}
+		if now := time.Now(); !now.Before(deadline) || !result.isOverload || t.retryBudget.tryTake(now) {
+			return now.Before(deadline)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import { ApiError, OutcomeUnknownError, PreconditionFailedError, UnavailableErro
 import type { Attempt } from "./frame.js";
 import { decodeRetryToken, encodeRetryToken, UnknownCalls } from "./repetition.js";
 import type { Resumption } from "./resume.js";
+import { RetryBudget } from "./retry-budget.js";
 import type { ClientOptions } from "./types.js";
 
 const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
@@ -12,6 +13,8 @@ const DEFAULT_RETRY_TIMEOUT_MS = 30_000;
 /** A retry must arrive within the 60 s for which the store remembers an idempotency key. */
 const MAX_RETRY_TIMEOUT_MS = 45_000;
 const MAX_TIMER_MS = 2 ** 31 - 1;
+/** A gateway drops a request after this long without being told. */
+const GATEWAY_TIMEOUT_MS = 9_000;
 const FIRST_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2_000;
 /** A write is repeated with a new deadline this many times before that counts as a retry. */
@@ -48,6 +51,7 @@ export class Transport {
   readonly #onRetry: ClientOptions["onRetry"];
   readonly #deadlines = new DeadlineCache();
   readonly #unknownCalls = new UnknownCalls();
+  readonly #retryBudget = new RetryBudget();
   readonly #gateways: GatewaySelector;
 
   constructor(options: ClientOptions) {
@@ -80,6 +84,10 @@ export class Transport {
     } else if (idempotencyKey !== null) {
       headers.set(DEADLINE_HEADER, await this.#chooseDeadline(call));
     }
+    if (this.#attemptTimeoutMs < GATEWAY_TIMEOUT_MS) {
+      headers.set("X-Timeout-Ms", String(Math.ceil(this.#attemptTimeoutMs)));
+    }
+    this.#retryBudget.recordCall();
     let rank = this.#gateways.chooseFirstRank();
     let mayHaveTakenEffect = retryToken !== undefined;
     for (let attemptCount = 1; ; attemptCount++) {
@@ -100,6 +108,9 @@ export class Transport {
         if (isRetryable) {
           rank = this.#gateways.recordFailure(rank);
           await sleepFor(this.#computeDelayMs(error, attemptCount, attempt.retryAfterMs, deadline), call.signal);
+          while (isOverload(error) && !call.signal?.aborted && performance.now() < deadline && !this.#retryBudget.tryTake()) {
+            await sleepFor(this.#computeDelayMs(error, Infinity, 0, deadline), call.signal);
+          }
         }
         // The time is read after the delay, because the process may have been suspended meanwhile.
         if (isRetryable && performance.now() < deadline) {
@@ -206,6 +217,10 @@ function checkSender(response: Response): void {
     response.body?.cancel().catch(() => {});
     throw new Error(`a response with status ${response.status} lacks the header X-Certkv, so it is not from a gateway`);
   }
+}
+
+function isOverload(error: unknown): boolean {
+  return error instanceof ApiError && error.code === "overloaded";
 }
 
 function isTransient(error: unknown): boolean {

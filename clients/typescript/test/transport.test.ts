@@ -323,3 +323,21 @@ test("a result of a proxy is not definite", async () => {
     assert.equal((await createMockClient([replyWithPage, replyWithPutResult]).client.put("k", "")).version, "7");
   }
 });
+
+test("a short attempt timeout is sent to the gateway", async () => {
+  for (const [attemptTimeoutMs, expected] of [[5_000, "5000"], [15_000, null]] as const) {
+    const { client, requests } = createMockClient([replyWithValue("")], { attemptTimeoutMs });
+    await client.get("key");
+    assert.equal(requests[0]!.headers.get("X-Timeout-Ms"), expected);
+  }
+});
+
+test("retries after an overload stay within the budget", async () => {
+  const callCount = 600;
+  const refuse = () => Response.json({ error: { code: "overloaded", message: "planted" } }, { status: 503, headers: { "X-Certkv-Error": "overloaded" } });
+  let retryCount = 0;
+  const { client } = createMockClient([refuse], { retryTimeoutMs: 500, onRetry: () => retryCount++ });
+  const startedAtMs = performance.now();
+  await Promise.all(Array.from({ length: callCount }, () => assert.rejects(client.get("key"), UnavailableError)));
+  assert.ok(retryCount <= 200 + callCount / 10 + (performance.now() - startedAtMs) / 100, `retryCount=${retryCount}`);
+});
