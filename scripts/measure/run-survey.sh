@@ -5,5 +5,5 @@
 # the maximum in milliseconds. `cpu` is the percentage of the servers' and the generator's CPUs, and `steal` the hypervisor's.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-export CERTKV_BINARY=${CERTKV_BINARY:-$PWD/bin/certkv} PYTHONPATH=$PWD/test/reproductions
+export CERTKV_BINARY=${CERTKV_BINARY:-$PWD/bin/certkv} CERTKV_CHECKOUT=$PWD PYTHONPATH=$PWD/test/reproductions
 exec python3 -B "scripts/measure/surveys/survey_$1.py" "${@:2}"

@@ -10,7 +10,7 @@ from cluster import require_setup, wait_until
 
 
 @contextlib.contextmanager
-def run_haproxy(cluster, port, has_affinity=True):
+def run_haproxy(cluster, port, has_affinity=True, connection_limit=400):
     """Yields the path of the proxy's certificate."""
     directory = cluster.directory
     require_setup(shutil.which("haproxy") and shutil.which("openssl"), "expected haproxy and openssl in PATH")
@@ -22,7 +22,7 @@ def run_haproxy(cluster, port, has_affinity=True):
     if not has_affinity:
         text = re.sub(r"(?m)^ +use-server .*$", "", text)
     replacements = {"10.0.0.21:7400": cluster.get_address("g0"), "10.0.0.22:7400": cluster.get_address("g1"), "*:443": f"127.0.0.1:{port}",
-                    "/etc/certkv/": f"{directory}/", "\nglobal\n": "\nglobal\n    maxconn 400\n"}
+                    "/etc/certkv/": f"{directory}/", "\nglobal\n": f"\nglobal\n    maxconn {connection_limit}\n"}
     cluster.write_file("haproxy.cfg", re.sub("|".join(map(re.escape, replacements)), lambda match: replacements[match[0]], text))
     process = subprocess.Popen(["haproxy", "-db", "-q", "-f", f"{directory}/haproxy.cfg"])
 

@@ -3,6 +3,8 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,7 +43,10 @@ type profile struct {
 	PoolSize        int      `json:"pool_size"`
 	ResetsOnTimeout int      `json:"resets_on_timeout"` // 1 closes with RST instead of FIN
 	SendsTimeout    int      `json:"sends_timeout"`     // 1 sends X-Timeout-Ms
+	CertificatePath string   `json:"certificate_path"`  // selects HTTPS
 	IsRecorded      bool     `json:"is_recorded"`
+
+	tlsConfig *tls.Config
 }
 
 type operationKind uint8
@@ -128,9 +133,13 @@ func acquireConnection(p *profile, deadline time.Time) (*connection, int) {
 // monitorGateway checks /readyz every 500 ms, as a load balancer does. It keeps PoolSize connections open, so that a
 // stall does not make the generator spend its CPU time on new connections. It adds none during a backlog.
 func monitorGateway(gateway int, p *profile) {
-	client := http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{}}
+	client := http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{TLSClientConfig: p.tlsConfig}}
+	scheme := "http://"
+	if p.tlsConfig != nil {
+		scheme = "https://"
+	}
 	for range time.Tick(500 * time.Millisecond) {
-		response, err := client.Get("http://" + p.Endpoints[gateway] + "/readyz")
+		response, err := client.Get(scheme + p.Endpoints[gateway] + "/readyz")
 		if err == nil {
 			io.Copy(io.Discard, response.Body)
 			response.Body.Close()
@@ -190,6 +199,14 @@ func dialGateway(p *profile, gateway int, deadline time.Time) *connection {
 	if err != nil {
 		return nil
 	}
+	if p.tlsConfig != nil {
+		secure := tls.Client(dialed, p.tlsConfig)
+		if secure.SetDeadline(deadline); secure.Handshake() != nil {
+			dialed.Close()
+			return nil
+		}
+		dialed = secure
+	}
 	openCounts[gateway].Add(1)
 	return &connection{Conn: dialed, reader: bufio.NewReaderSize(dialed, 2048), gateway: gateway}
 }
@@ -241,16 +258,16 @@ func sendRequest(p *profile, kind operationKind, key int64, writeID uint64, extr
 			break
 		}
 		name, value, _ := bytes.Cut(line[:len(line)-2], []byte(": "))
-		switch string(name) {
-		case "Content-Length":
+		switch string(name) { // HAProxy writes names in lower case.
+		case "Content-Length", "content-length":
 			size, _ = strconv.Atoi(string(value))
-		case "ETag", "Etag":
+		case "ETag", "Etag", "etag":
 			result.version, _ = strconv.ParseUint(string(value[1:len(value)-1]), 10, 64)
-		case "X-Certkv-Error":
+		case "X-Certkv-Error", "x-certkv-error":
 			result.code = string(value)
-		case "Connection":
+		case "Connection", "connection":
 			isClosing = string(value) == "close"
-		case "Transfer-Encoding":
+		case "Transfer-Encoding", "transfer-encoding":
 			log.Fatal("unexpected header Transfer-Encoding")
 		}
 	}
@@ -259,8 +276,8 @@ func sendRequest(p *profile, kind operationKind, key int64, writeID uint64, extr
 		_, err = io.ReadFull(c.reader, c.buffer)
 	}
 	if err != nil {
-		if p.ResetsOnTimeout == 1 {
-			c.Conn.(*net.TCPConn).SetLinger(0)
+		if plain, ok := c.Conn.(*net.TCPConn); ok && p.ResetsOnTimeout == 1 {
+			plain.SetLinger(0)
 		}
 		c.Close()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -453,6 +470,12 @@ func runLoad() {
 	for input.Buffer(nil, 1<<22); input.Scan(); {
 		p := &profile{}
 		requireNoError(json.Unmarshal(input.Bytes(), p))
+		if p.CertificatePath != "" {
+			certificate, err := os.ReadFile(p.CertificatePath)
+			requireNoError(err)
+			p.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1", MinVersion: tls.VersionTLS13}
+			p.tlsConfig.RootCAs.AppendCertsFromPEM(certificate)
+		}
 		if currentProfile.Swap(p) == nil {
 			for gateway := range p.Endpoints {
 				go monitorGateway(gateway, p)

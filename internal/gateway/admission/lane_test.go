@@ -249,7 +249,7 @@ func TestOnlyABacklogThatWouldBeLateIsReordered(t *testing.T) {
 	}{
 		"late":                     {2000, 1999, time.Millisecond, 0},
 		"in time":                  {600, 0, time.Millisecond, 0},
-		"late for a known timeout": {600, 325, time.Millisecond, 500 * time.Millisecond},
+		"late for a known timeout": {600, 425, time.Millisecond, 500 * time.Millisecond},
 		"aged by a stall":          {200, 0, 10 * time.Millisecond, 0},
 	} {
 		l := &lane{window: window{rate: 1000, latency: 100 * time.Millisecond}, tenants: map[uint64]*tenantQueue{}}
