@@ -32,6 +32,7 @@ const (
 	kindLastReport
 	kindRequestResult
 	kindRecentTotals
+	kindTotalsCheckpoint
 	kindLimit
 )
 
@@ -144,8 +145,12 @@ func (t *transaction) writeChanges(batch *pebble.Batch) (err error) {
 	for _, row := range t.changedTotals {
 		write(kindRequestTotals, row.TenantID, metering.EncodeRows(row))
 	}
-	if t.recentTotals != nil {
-		write(kindRecentTotals, t.recentTotals.Sequence%checkpointShardCount, t.recentTotals)
+	if records := t.totalsRecords; records != nil {
+		shardIndex := records.recent.Sequence % totalsShardCount
+		write(kindRecentTotals, shardIndex, records.recent)
+		if records.checkpoint != nil {
+			write(kindTotalsCheckpoint, shardIndex, records.checkpoint)
+		}
 	}
 	for _, report := range t.addedReports {
 		write(kindLastReport, uint64(report.NodeId), report)
@@ -172,6 +177,7 @@ type stateReader struct {
 	delta        wire.MapDelta
 	tenants      []*wire.Tenant
 	results      []*RequestResult
+	totals       []*wire.RequestCounts
 	recentTotals []*RecentTotals
 }
 
@@ -193,7 +199,7 @@ func readState(database *pebble.DB) (*State, error) {
 	slices.SortFunc(reader.tenants, compareTenants)
 	state.Tenants.merge(header, 0, reader.tenants)
 	state.Results.restoreResults(reader.results)
-	if err := state.Requests.restoreRecentTotals(reader.recentTotals, state.Tenants); err != nil {
+	if err := state.Requests.totals.restoreRecords(reader.totals, reader.recentTotals, state.Tenants); err != nil {
 		return nil, err
 	}
 	state.Map, err = state.Map.Apply(delta)
@@ -222,8 +228,8 @@ func (r *stateReader) readRecord(kind byte, value []byte) error {
 		return wire.DecodeKnown(r.state.Moves, value)
 	case kindTenant:
 		return appendRecord(&r.tenants, value)
-	case kindRequestTotals:
-		return r.state.Requests.restoreTotals(value)
+	case kindRequestTotals, kindTotalsCheckpoint:
+		return appendRecord(&r.totals, value)
 	case kindLastReport:
 		return r.state.Requests.restoreLastReport(value)
 	case kindRequestResult:

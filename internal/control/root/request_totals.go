@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -18,8 +19,7 @@ const (
 // RequestTotals has the requests of each tenant since its creation. It is safe for concurrent use.
 type RequestTotals struct {
 	mutex       sync.Mutex
-	totals      map[uint64]tenantTotals
-	checkpoints checkpointCycle
+	totals      shardedTotals
 	lastReports map[uint32]*ReportID // by node id
 	recent      []recentRows         // not stored
 }
@@ -30,14 +30,14 @@ type recentRows struct {
 }
 
 func newRequestTotals() *RequestTotals {
-	return &RequestTotals{totals: map[uint64]tenantTotals{}, lastReports: map[uint32]*ReportID{}}
+	return &RequestTotals{lastReports: map[uint32]*ReportID{}}
 }
 
 // Get returns a tenant's totals.
 func (r *RequestTotals) Get(tenantID uint64) metering.Counts {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.totals[tenantID].Counts
+	return *cmp.Or(r.totals.findCounts(tenantID), &metering.Counts{})
 }
 
 // HasReport reports whether the totals include a report of a gateway's registered incarnation.
@@ -94,7 +94,7 @@ func (r *RequestTotals) expireRecentRows(clockMs int64) {
 func (r *RequestTotals) removeTenant(tenantID uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	delete(r.totals, tenantID)
+	r.totals.removeTenant(tenantID)
 }
 
 func (t *transaction) addRequestCounts(command *AddRequestCounts) error {
@@ -106,37 +106,31 @@ func (t *transaction) addRequestCounts(command *AddRequestCounts) error {
 	if slices.ContainsFunc(command.ReportIds, r.HasReport) {
 		return Refuse(ReasonConflict, "one of %d request reports has been added before", len(command.ReportIds))
 	}
-	rows = slices.DeleteFunc(rows, func(row metering.Row) bool { return !t.Tenants.HasID(row.TenantID) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	t.changedTotals = slices.Grow(t.changedTotals, len(rows))
+	added := rows[:0]
 	for _, row := range rows {
-		totals := r.totals[row.TenantID]
-		totals.Add(row.Counts)
-		row.Counts = totals.Counts
-		if t.HasFeatureLevel(release.FeatureLevel3) {
-			r.deferCheckpoint(row.TenantID, &totals)
+		if counts := r.totals.editCounts(row.TenantID, t.Tenants); counts != nil {
+			counts.Add(row.Counts)
+			added, t.changedTotals = append(added, row), append(t.changedTotals, metering.Row{TenantID: row.TenantID, Counts: *counts})
 		}
-		r.totals[row.TenantID], t.changedTotals = totals, append(t.changedTotals, row)
 	}
 	for _, report := range command.ReportIds {
 		r.lastReports[report.NodeId], t.addedReports = report, append(t.addedReports, report)
 	}
 	r.expireRecentRows(t.Header.ClockMs)
-	r.recent = append(r.recent, recentRows{t.Header.ClockMs, metering.SelectBusiest(rows, maxRecentRowCount)})
+	r.recent = append(r.recent, recentRows{t.Header.ClockMs, metering.SelectBusiest(added, maxRecentRowCount)})
 	return nil
 }
 
-func (r *RequestTotals) restoreTotals(record []byte) error {
-	counts := &wire.RequestCounts{}
-	if err := wire.DecodeKnown(counts, record); err != nil {
-		return err
+// packTotals replaces the entry's records of single tenants by its totalsRecords.
+func (t *transaction) packTotals() {
+	if len(t.changedTotals) > 0 && t.HasFeatureLevel(release.FeatureLevel3) {
+		t.Requests.mutex.Lock()
+		defer t.Requests.mutex.Unlock()
+		t.totalsRecords, t.changedTotals = t.Requests.totals.buildRecords(t.changedTotals), nil
 	}
-	rows, err := metering.DecodeRows(counts)
-	for _, row := range rows {
-		r.totals[row.TenantID] = tenantTotals{Counts: row.Counts}
-	}
-	return err
 }
 
 func (r *RequestTotals) restoreLastReport(record []byte) error {

@@ -1,8 +1,10 @@
 package root
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -88,6 +90,7 @@ func TestRestartedReplicaKeepsExactTotalsAndStoresEqualRecords(t *testing.T) {
 			case salvageSequence:
 				require.NoError(t, f.store.DB.Set(makeKey(kindRecentTotals, 3), []byte(outdatedRecord), pebble.NoSync))
 				require.NoError(t, f.store.DB.Delete(makeKey(kindRecentTotals, 9), pebble.NoSync))
+				require.NoError(t, f.store.DB.Delete(makeKey(kindTotalsCheckpoint, 20), pebble.NoSync))
 				require.NoError(t, f.machine.Restore(f.store))
 			}
 		}
@@ -98,7 +101,7 @@ func TestRestartedReplicaKeepsExactTotalsAndStoresEqualRecords(t *testing.T) {
 			require.NoError(t, restarted.machine.Restore(restarted.store))
 		}
 		require.Equal(t, running.readRecords(kindHeader, kindLimit), restarted.readRecords(kindHeader, kindLimit), "sequence=%d", sequence)
-		require.Equal(t, sequence >= upgradeSequence, len(running.readRecords(kindRecentTotals, kindRecentTotals)) > 0)
+		require.Equal(t, sequence >= upgradeSequence, len(running.readRecords(kindRecentTotals, kindLimit)) > 0)
 		for tenantID, expectedCount := range expectedCounts {
 			actual := restarted.getState().Requests.Get(uint64(tenantID))
 			require.Equal(t, running.getState().Requests.Get(uint64(tenantID)), actual)
@@ -106,21 +109,19 @@ func TestRestartedReplicaKeepsExactTotalsAndStoresEqualRecords(t *testing.T) {
 				"sequence=%d tenant_id=%d read_count=%d, expected %d", sequence, tenantID, actual.ReadCount, expectedCount)
 		}
 	}
-	require.Len(t, running.readRecords(kindRecentTotals, kindRecentTotals), checkpointShardCount)
+	require.Len(t, running.readRecords(kindRecentTotals, kindRecentTotals), totalsShardCount)
 }
 
-func TestEntryWritesTheOwnRecordsOfOneShard(t *testing.T) {
+func TestOnlyAChangedShardGetsACheckpoint(t *testing.T) {
 	f := newFixture(t)
 	f.featureLevel = release.FeatureLevel3
-	var rows []metering.Row
-	for tenantID := uint64(1); tenantID <= 3*checkpointShardCount; tenantID++ {
-		f.apply(&Command_CreateTenant{&wire.Tenant{Id: tenantID, Name: fmt.Sprint(tenantID)}})
-		rows = append(rows, newReadRow(tenantID, 1))
+	f.apply(&Command_CreateTenant{&wire.Tenant{Id: 5, Name: "busy"}})
+	for sequence := uint64(1); sequence <= 2*totalsShardCount; sequence++ {
+		f.apply(newAddRequestCounts(7, sequence, newReadRow(5, 1)))
 	}
-	for sequence := uint64(1); sequence <= 2*checkpointShardCount; sequence++ {
-		applied, _ := f.getState().execute(&Entry{Commands: []*Command{{Kind: newAddRequestCounts(7, sequence, rows...)}}})
-		require.Len(t, applied.changedTotals, 3)
-	}
+	require.Empty(t, f.readRecords(kindRequestTotals, kindRequestTotals))
+	expected := mustMarshal(metering.EncodeRows(newReadRow(5, totalsShardCount+5)))
+	require.Equal(t, map[string]string{string(makeKey(kindTotalsCheckpoint, 5)): string(expected)}, f.readRecords(kindTotalsCheckpoint, kindLimit))
 }
 
 // BenchmarkRequestReports measures one interval in which each of 60 gateways served each of 40,000 tenants.
@@ -145,6 +146,7 @@ func BenchmarkRequestReports(b *testing.B) {
 		rows, creations = append(rows, newReadRow(tenant.Id, 1+serial%7)), append(creations, &Command{Kind: &Command_CreateTenant{tenant}})
 	}
 	applyEntry(creations...)
+	slices.SortFunc(rows, func(left, right metering.Row) int { return cmp.Compare(left.TenantID, right.TenantID) })
 	encoded, _ := metering.EncodeRows(rows...).MarshalVT()
 	b.Run("merge", func(b *testing.B) {
 		for b.Loop() {

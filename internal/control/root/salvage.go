@@ -12,11 +12,11 @@ import (
 )
 
 var (
-	progressSpan     = salvage.GetKindSpan(kindProgress, kindProgress)
-	tenantSpan       = salvage.GetKindSpan(kindTenant, kindTenant)
-	totalsSpan       = salvage.GetKindSpan(kindRequestTotals, kindLastReport)
-	recentTotalsSpan = salvage.GetKindSpan(kindRecentTotals, kindRecentTotals)
-	resultSpan       = salvage.GetKindSpan(kindRequestResult, kindRequestResult)
+	progressSpan      = salvage.GetKindSpan(kindProgress, kindProgress)
+	tenantSpan        = salvage.GetKindSpan(kindTenant, kindTenant)
+	totalsSpan        = salvage.GetKindSpan(kindRequestTotals, kindLastReport)
+	shardedTotalsSpan = salvage.GetKindSpan(kindRecentTotals, kindTotalsCheckpoint)
+	resultSpan        = salvage.GetKindSpan(kindRequestResult, kindRequestResult)
 )
 
 // Salvager is the salvage.Machine of the root group.
@@ -95,7 +95,7 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 	for _, command := range entry.Commands {
 		s.unknown.AddSpan(s.getWrittenSpan(command))
 		if command.GetAddRequestCounts() != nil { // The group's level may exceed the entry's.
-			s.unknown.AddSpan(recentTotalsSpan)
+			s.unknown.AddSpan(shardedTotalsSpan)
 		}
 		if changed := command.GetSetTenantState(); changed.GetState() == wire.TenantState_TENANT_STATE_PURGED {
 			s.unknown.AddSpan(getRecordSpan(kindRequestTotals, changed.TenantId))
@@ -108,7 +108,7 @@ func getRecordSpan(kind byte, id uint64) *wire.Span {
 	return &wire.Span{Start: makeKey(kind, id), End: append(makeKey(kind, id), 0)}
 }
 
-// getWrittenSpan bounds the records, besides the header, the results, the recent totals and a purged tenant's totals,
+// getWrittenSpan bounds the records, besides the header, the results, the sharded totals and a purged tenant's totals,
 // that command may change.
 func (s *Salvager) getWrittenSpan(command *Command) *wire.Span {
 	switch kind := command.Kind.(type) {
@@ -179,7 +179,7 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 	for _, span := range spans.Clip(tenantSpan) {
 		losses = append(losses, fmt.Sprintf("no replica can read the tenants from database key %x up to %x", span.Start, span.End))
 	}
-	if spans.Overlaps(totalsSpan) || spans.Overlaps(recentTotalsSpan) {
+	if spans.Overlaps(totalsSpan) || spans.Overlaps(shardedTotalsSpan) {
 		losses = append(losses, "request totals are unreadable: those of some tenants may restart at 0, or count a report twice")
 	}
 	if spans.Overlaps(resultSpan) {

@@ -45,7 +45,8 @@ func TestSalvageReplaysTheMapWithoutATenant(t *testing.T) {
 
 func TestSalvageReportsUnreadableTotalsAndResults(t *testing.T) {
 	for kind, expected := range map[byte]string{
-		kindRequestTotals: "request totals", kindLastReport: "request totals", kindRecentTotals: "request totals", kindRequestResult: "results of admin",
+		kindRequestTotals: "request totals", kindLastReport: "request totals",
+		kindRecentTotals: "request totals", kindTotalsCheckpoint: "request totals", kindRequestResult: "results of admin",
 	} {
 		_, losses := newFixture(t).salvageWithout(getRecordSpan(kind, 1))
 		require.Contains(t, losses, expected)

@@ -2618,7 +2618,7 @@ func (x *AddRequestCounts) GetCounts() *wire.RequestCounts {
 	return nil
 }
 
-// From feature level 3 on: the new totals of the tenants whose counts one entry has changed. See RequestTotals.
+// From feature level 3 on: the new totals of the tenants whose counts one entry has changed. See shardedTotals.
 type RecentTotals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts these records from 1.

@@ -22,7 +22,7 @@ type transaction struct {
 	changedProgress                            []int
 	changedTenants                             []*wire.Tenant
 	changedTotals                              []metering.Row
-	recentTotals                               *RecentTotals
+	totalsRecords                              *totalsRecords
 	addedReports                               []*ReportID
 	addedResults                               []*RequestResult
 	expiredRequestIDs                          []uint64
@@ -48,7 +48,7 @@ func (s *State) execute(entry *Entry) (*transaction, []error) {
 	for index, command := range entry.Commands {
 		results[index] = t.applyOnce(command)
 	}
-	t.advanceCheckpoints()
+	t.packTotals()
 	t.supersedeUnconfirmedTenants()
 	t.expiredRequestIDs = t.Results.removeExpired(t.Header.ClockMs)
 	if t.hasOwnNodes {
@@ -99,14 +99,6 @@ func (t *transaction) applyCommand(command *Command) error {
 		return t.raiseGeneration(kind.RaiseGeneration)
 	case *Command_AdoptGroup:
 		return t.adoptGroup(kind.AdoptGroup)
-	case *Command_CheckHistory:
-		t.checkHistory(kind.CheckHistory)
-	case *Command_ConfirmHistory:
-		t.editHistory().IsConfirmed = true
-	case *Command_SupersedeEpoch:
-		t.supersedeEpoch(kind.SupersedeEpoch)
-	case *Command_AddHolder:
-		return t.addHolder(kind.AddHolder)
 	case *Command_AdvanceEpoch:
 		t.requestFence()
 	case *Command_PublishFloor:
@@ -136,6 +128,22 @@ func (t *transaction) applyCommand(command *Command) error {
 	case *Command_SaveMoveState:
 		return t.saveMoveState(kind.SaveMoveState)
 	case *Command_RecordMove:
+	default:
+		return t.applyHistoryCommand(command)
+	}
+	return nil
+}
+
+func (t *transaction) applyHistoryCommand(command *Command) error {
+	switch kind := command.Kind.(type) {
+	case *Command_CheckHistory:
+		t.checkHistory(kind.CheckHistory)
+	case *Command_ConfirmHistory:
+		t.editHistory().IsConfirmed = true
+	case *Command_SupersedeEpoch:
+		t.supersedeEpoch(kind.SupersedeEpoch)
+	case *Command_AddHolder:
+		return t.addHolder(kind.AddHolder)
 	default:
 		return t.applyTenantCommand(command)
 	}
