@@ -46,6 +46,21 @@ With the final scenario, the planted loss of all positions and the planted timeo
 On real processes, `rollback_with_silent_witnesses` gets 404 for 5 of 5 lost puts on 33871786, and 503 now.
 `write_erases_rollback_evidence` relied on the timeout to write without witnesses, and now runs `skip-witnesses` for that.
 
-**Open.** An independent model tester found that restored voters keep taking epochs while they wait (43 against the newest disks' 23), and running nodes keep that map when the newest disks return.
-No answer is wrong, but puts get 503. In one run, a restart of the storage nodes and the gateway made every value readable and puts succeed; the status was still degraded, with moving groups, after 40 s on a loaded machine.
-The rule that would end it: a node replaces a map that was never confirmed by a confirmed one of another branch, whatever its epoch. Pins and waits assume that epochs only rise, so that needs care.
+## Nodes that keep a discarded map
+
+An independent model tester found that restored voters keep taking epochs while they wait (43 against the newest disks' 23), and running nodes kept that map when the newest disks returned.
+No answer was wrong, but puts got 503 until those nodes restarted. Two earlier bugs had the same shape (`*_overtakes_epoch`), and were fixed by refusing single admin requests.
+
+| option | result |
+|---|---|
+| Refuse every command that takes an epoch while the history is unconfirmed | Registrations and liveness must work, or the witnesses cannot be reached. Not built. |
+| A node replaces an untrusted map by a trusted one of a lower epoch | Pins, `WaitForEpoch` and every cache assume that epochs only rise. Not built. |
+| A heartbeat names the epoch of an untrusted map, and a trusted root group raises its own above it | Chosen. The node then replaces its map by the existing path. |
+
+The rule is safe because the same state follows from that many entries that change nothing, which a root group could always commit.
+
+- I4: pins of the discarded epochs are only too high. A receipt of such an epoch still needs a member and an incarnation of the true map, and the command requests a fence above it.
+- I13: evidence is a branch id with an epoch, and skipped epochs belong to the newest branch, so they contain no other history's point. An unconfirmed or contradicted group raises nothing, so old disks cannot chase the newest.
+
+The command needs feature level 3, and does not enter a later recovery generation, which only a loss may start. In those two cases the nodes still need a restart.
+`wait_for_witnesses_overtakes_epoch` fails without the rule (puts refused for 40 s), and passes with it.
