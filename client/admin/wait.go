@@ -16,8 +16,6 @@ const (
 	// A gateway's report is complete only when its writes have ended, which can take 9 s.
 	maxReportDelay    = 12 * time.Second
 	maxListedProblems = 10
-	// From this Status.FeatureLevel on, every root leader sets Node.ReportAge.
-	reportAgeFeatureLevel = 2
 )
 
 // WaitUntilHealthy returns a status once ListProblems has found nothing for 4 s, and every node has reported after that
@@ -52,10 +50,7 @@ func (c *Client) WaitUntilHealthy(ctx context.Context, timeout time.Duration) (*
 
 func (s *Status) listOverdueReports(maxAge time.Duration) (reasons reasonList) {
 	reasons.addNodes(s.Nodes, "not confirmed by a recent heartbeat", func(node Node) bool {
-		if node.ReportAge == nil {
-			return s.FeatureLevel >= reportAgeFeatureLevel
-		}
-		return time.Duration(*node.ReportAge) > maxAge
+		return node.ReportAge == nil || time.Duration(*node.ReportAge) > maxAge
 	})
 	return reasons
 }

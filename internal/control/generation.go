@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -22,7 +21,7 @@ func (n *controlNode) announceGenerations(ctx context.Context) {
 	for pace.Sleep(ctx, announcementInterval) {
 		current := n.Maps.Get()
 		generation := wire.GetRecoveryGeneration(current.Epoch)
-		if generation == 0 || !current.HasFeatureLevel(release.FeatureLevel2) {
+		if generation == 0 {
 			continue
 		}
 		var nodeIDs []uint32

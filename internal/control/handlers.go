@@ -57,6 +57,9 @@ func (n *controlNode) registerNode(ctx context.Context, call *rpc.Incoming, requ
 		return nil, err
 	}
 	peer := call.Peer
+	if err := release.CheckPeer(peer.Name, request.Release, request.MaxFeatureLevel); err != nil {
+		return nil, rpc.Errorf(rpc.CodeConflict, "%v", err)
+	}
 	record := &wire.Node{
 		Id: peer.NodeID, Name: peer.Name, Role: convertRole(peer.Role), Domain: peer.Domain, MountPoint: request.MountPoint,
 		Address: request.Address, Incarnation: request.Incarnation, CapacityBytes: request.CapacityBytes, CertificateStart: peer.CertificateStart,
@@ -84,9 +87,8 @@ func (n *controlNode) proposeRegistration(ctx context.Context, current *leader, 
 	}
 	check := &root.CheckHistory{NodeId: record.Id, NodeName: record.Name, Point: request.HistoryPoint, HasBodies: request.HasBodies}
 	commands := current.PlanRegistration(check, record)
-	if register := commands[len(commands)-1]; current.GetState().Map.HasFeatureLevel(release.FeatureLevel2) {
-		register.ReplacedEpoch, register.DirectoryEpoch = request.ReplacedEpoch, request.DirectoryEpoch
-	}
+	register := commands[len(commands)-1]
+	register.ReplacedEpoch, register.DirectoryEpoch = request.ReplacedEpoch, request.DirectoryEpoch
 	err := current.proposer.propose(ctx, registrationLinger, commands...)
 	if refusal, ok := errors.AsType[*root.RefusalError](err); ok && refusal.Reason == root.ReasonConflict {
 		return rpc.Errorf(rpc.CodeConflict, "%s", refusal.Message)

@@ -10,10 +10,8 @@ import (
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/metering"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/control/root"
 )
 
 func TestInheritedRequestReportCountsOnce(t *testing.T) {
@@ -42,7 +40,6 @@ func TestInheritedRequestReportCountsOnce(t *testing.T) {
 func TestCountsFromAnOldCopyOfTheFileAreNotAddedAgain(t *testing.T) {
 	c := startCluster(t, 3)
 	c.createTenant("shop")
-	c.waitUntil(func() bool { return c.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) })
 	tenantID := c.readTenants().FindByName("shop").Id
 	for _, step := range []struct{ incarnation, sequence, previousIncarnation, previousSequence, readCount uint64 }{
 		{1, 1, 0, 0, 1}, {1, 2, 1, 0, 10},
@@ -64,7 +61,6 @@ func TestCountsFromAnOldCopyOfTheFileAreNotAddedAgain(t *testing.T) {
 func TestCountsFromACopyOfANewFileAreAddedOnce(t *testing.T) {
 	c := startCluster(t, 3)
 	c.createTenant("shop")
-	c.waitUntil(func() bool { return c.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) })
 	tenantID := c.readTenants().FindByName("shop").Id
 	var expectedCount uint64
 	for _, step := range []struct {
@@ -103,7 +99,6 @@ func TestCountsFromACopyOfANewFileAreAddedOnce(t *testing.T) {
 func TestInheritedFirstReportOfANewFileCountsOnce(t *testing.T) {
 	c := startCluster(t, 3)
 	c.createTenant("shop")
-	c.waitUntil(func() bool { return c.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) })
 	tenantID := c.readTenants().FindByName("shop").Id
 	for _, step := range []struct{ incarnation, bootIDHash, readCount uint64 }{
 		{1, 1, 1}, {2, 1, 10}, {3, 1, 100},
@@ -120,14 +115,6 @@ func TestInheritedFirstReportOfANewFileCountsOnce(t *testing.T) {
 	}
 	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
 	require.Equal(t, api.RequestCounts{ReadCount: 111}, usage.Tenants[0].Requests)
-}
-
-func TestProcessStartIsLoggedOnlyAtFeatureLevel2(t *testing.T) {
-	for _, level := range []uint32{release.FeatureLevel2 - 1, release.FeatureLevel2} {
-		batch := &reportBatch{ids: []*root.ReportID{{ProcessStart: &wire.ProcessStart{MonotonicNs: 1}}}}
-		command := batch.buildCommand(&clustermap.Map{Settings: &wire.Settings{FeatureLevel: level}})
-		require.Equal(t, level == release.FeatureLevel2, command.ReportIds[0].ProcessStart != nil, "level=%d", level)
-	}
 }
 
 func TestLeaderWithoutAQuorumDropsNoInheritedReport(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/platform/pace"
@@ -38,8 +37,7 @@ func (l *LeaderTerm) surveyMemberships(ctx context.Context) (*membershipSurvey, 
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		isEarlierRelease := current.Nodes[nodeID].MaxFeatureLevel < release.FeatureLevel2 // It reports no epoch.
-		survey.isFrozen[nodeID] = isEarlierRelease || wire.GetRecoveryGeneration(response.SupervisedEpoch) >= wire.GetRecoveryGeneration(current.Epoch)
+		survey.isFrozen[nodeID] = wire.GetRecoveryGeneration(response.SupervisedEpoch) >= wire.GetRecoveryGeneration(current.Epoch)
 		for _, reported := range response.Memberships {
 			if reported.Index == 0 {
 				continue

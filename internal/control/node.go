@@ -210,7 +210,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 }
 
 func (n *controlNode) raiseFormatVersion(current *clustermap.Map) {
-	if err := n.host.RaiseFormatVersion(current.Settings.GetFeatureLevel()); err != nil {
+	if err := n.host.RaiseFormatVersion(current.GetEntryFeatureLevel()); err != nil {
 		n.Logger.Warn("cannot raise the directory's format version; retrying with the next map", "error", err)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
@@ -104,9 +103,7 @@ func (p *proposer) receiveUntil(deadline time.Time) *proposal {
 
 func (p *proposer) buildEntry(batch []*proposal) *root.Entry {
 	entry := &root.Entry{ClockMs: p.getClockMs(), BranchId: p.branchID, FeatureLevel: p.getState().Map.GetEntryFeatureLevel()}
-	if entry.FeatureLevel >= release.FeatureLevel2 {
-		entry.UnixMs = time.Now().UnixMilli()
-	}
+	entry.UnixMs = time.Now().UnixMilli()
 	for _, queued := range batch {
 		entry.Commands = append(entry.Commands, queued.commands...)
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/rpc"
@@ -23,6 +24,9 @@ func TestClusterRefusesOlderNodeAndNewerRequest(t *testing.T) {
 	registration.MaxFeatureLevel--
 	_, err := c.gateway.Router.Register(c.newContext(), registration)
 	require.ErrorContains(t, err, "upgrade this node")
+	registration.MaxFeatureLevel = 1
+	_, err = routing.CallLeader(c.newContext(), c.gateway.Router, clustermap.RootGroupID, wire.Register, registration, testTimeout)
+	require.ErrorContains(t, err, "upgrade every node to release 33871786 first")
 
 	condition := &wire.Condition{}
 	require.NoError(t, condition.UnmarshalVT(protowire.AppendBytes(protowire.AppendTag(nil, 900, protowire.BytesType), nil)))

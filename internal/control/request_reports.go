@@ -9,7 +9,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/affinity/layout"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/metering"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
@@ -93,7 +92,6 @@ func (n *controlNode) collectReports(ctx context.Context, current *leader, first
 	return batch
 }
 
-// isFromOldFile needs feature level 2, below which a gateway takes an inherited report as acknowledged without sending it.
 func (r receivedReport) isFromOldFile(state *root.State) bool {
 	previous := &root.ReportID{NodeId: r.id.NodeId, Incarnation: r.previousIncarnation, Sequence: r.previousSequence}
 	isOrdered := r.previousSequence > 0
@@ -101,7 +99,7 @@ func (r receivedReport) isFromOldFile(state *root.State) bool {
 		previous.Sequence = 1 // Such a file has sent at most the first report of previousIncarnation.
 		isOrdered = state.Requests.GetLastStartNs(r.id) >= r.fileStartNs
 	}
-	return isOrdered && state.Map.HasFeatureLevel(release.FeatureLevel2) && state.Requests.HasReportAfter(previous)
+	return isOrdered && state.Requests.HasReportAfter(previous)
 }
 
 // mayBeRepetition is true for an inherited report that the totals may include, although HasReport does not find it.
@@ -131,12 +129,7 @@ func (b *reportBatch) addReport(state *root.State, report receivedReport) {
 	b.isDue = report.isUrgent || len(b.sums.Rows) >= metering.TargetRowCount
 }
 
-func (b *reportBatch) buildCommand(current *clustermap.Map) *root.AddRequestCounts {
-	if !current.HasFeatureLevel(release.FeatureLevel2) { // Older replicas cannot decode ProcessStart.
-		for _, id := range b.ids {
-			id.ProcessStart = nil
-		}
-	}
+func (b *reportBatch) buildCommand() *root.AddRequestCounts {
 	// Every replica then reads and writes the totals in key order, which is several times faster.
 	rows := slices.SortedFunc(slices.Values(b.sums.Rows), func(left, right metering.Row) int { return cmp.Compare(left.TenantID, right.TenantID) })
 	return &root.AddRequestCounts{ReportIds: b.ids, Counts: metering.EncodeRows(rows...)}
@@ -146,7 +139,7 @@ func (b *reportBatch) commit(ctx context.Context, current *leader, planner *layo
 	if len(b.ids) == 0 {
 		return
 	}
-	add := b.buildCommand(current.GetState().Map)
+	add := b.buildCommand()
 	var answer reportResult
 	if err := current.Propose(ctx, &root.Command{Kind: &root.Command_AddRequestCounts{AddRequestCounts: add}}); err != nil {
 		answer.err = rpc.Errorf(rpc.CodeUnknown, "add request counts: %v", err) // Each gateway repeats its report.

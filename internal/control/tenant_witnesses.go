@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
@@ -73,7 +72,7 @@ func (l *leader) MayBeRestored() bool {
 // WaitForWitnesses returns once a quorum has saved the proposed changes' epoch, or every witness has answered or timed out.
 func (l *witnessedLeader) WaitForWitnesses() {
 	current := l.GetState().Map
-	if !l.awaitsWitnesses || !current.HasFeatureLevel(release.FeatureLevel2) || current.CheckHistory() != nil {
+	if !l.awaitsWitnesses || current.CheckHistory() != nil {
 		return
 	}
 	l.awaitsWitnesses = false

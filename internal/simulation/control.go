@@ -159,7 +159,7 @@ func (c *controlProcess) keepMapSaved() {
 		if current := c.maps.Get(); !maps.EqualFunc(current.Groups, c.node.disk.savedMap.Groups, hasSameReplicas) {
 			c.node.disk.savedMap = current
 		}
-		requireNoError(c.host.RaiseFormatVersion(c.maps.Get().Settings.GetFeatureLevel()))
+		requireNoError(c.host.RaiseFormatVersion(c.maps.Get().GetEntryFeatureLevel()))
 		c.notifyChange()
 		c.waitForSignal(&c.mapChanged, noTimeout)
 	}

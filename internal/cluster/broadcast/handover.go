@@ -6,7 +6,6 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/pace"
@@ -23,7 +22,7 @@ func FollowHandovers(ctx context.Context, router *routing.Router) {
 	var moved *wire.MoveProgress
 	for pace.Sleep(ctx, handoverPollInterval) {
 		current := router.Maps.Get()
-		if !router.LacksRootContact() || !current.HasFeatureLevel(release.FeatureLevel2) {
+		if !router.LacksRootContact() {
 			continue
 		}
 		// At most one move releases a span under the routes of one epoch.

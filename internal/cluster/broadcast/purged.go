@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/pace"
@@ -15,7 +14,7 @@ import (
 
 // CanFindLostPurges reports whether the root group may have lost the purge of a tenant, and index groups can tell.
 func CanFindLostPurges(current *clustermap.Map) bool {
-	return wire.GetRecoveryGeneration(current.Epoch) > 0 && current.HasFeatureLevel(release.FeatureLevel2) && current.CheckHistory() == nil
+	return wire.GetRecoveryGeneration(current.Epoch) > 0 && current.CheckHistory() == nil
 }
 
 // FindPurgedTenants returns, for each of groupIDs that answers within timeout, those of tenantIDs that it has purged.

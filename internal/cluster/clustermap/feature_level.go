@@ -9,12 +9,10 @@ import (
 // HasFeatureLevel reports whether every node supports level, so that requests and proposals may use its additions.
 func (m *Map) HasFeatureLevel(level uint32) bool { return m.Settings.GetFeatureLevel() >= level }
 
-// GetEntryFeatureLevel returns the feature_level of a new log entry. Releases below level 2 do not know that field.
+// GetEntryFeatureLevel returns the feature_level of a new log entry. The map of old data keeps a level below 2 until
+// every node has registered again, but no process without level 2 is admitted.
 func (m *Map) GetEntryFeatureLevel() uint32 {
-	if !m.HasFeatureLevel(release.FeatureLevel2) {
-		return 0
-	}
-	return m.Settings.FeatureLevel
+	return max(m.Settings.GetFeatureLevel(), release.FeatureLevel2)
 }
 
 // CheckFeatureLevel refuses a release that lacks commands or formats which the cluster may already use.

@@ -23,6 +23,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -190,6 +191,12 @@ func (r *Registry) Authorize(peer *credentials.Identity, incarnation uint64) err
 	current := r.options.Maps.Get()
 	if err := current.Authorize(*peer); err != nil {
 		return err
+	}
+	// A greeting names no release, but the map has that of each registered process.
+	if node := current.Nodes[peer.NodeID]; incarnation != 0 && node.GetIncarnation() == incarnation {
+		if err := release.CheckPeer(peer.Name, node.Release, node.MaxFeatureLevel); err != nil {
+			return err
+		}
 	}
 	if !r.isControlPair(peer) {
 		return r.retired.checkIncarnation(current.Nodes[peer.NodeID], incarnation)

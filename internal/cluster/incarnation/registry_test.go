@@ -288,3 +288,15 @@ func TestForeignFileIsRefusedAndDamagedFileIsIgnored(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1, registry.self.Number)
 }
+
+func TestRunningProcessOfFeatureLevel1IsRefused(t *testing.T) {
+	f := newFixture(t)
+	current, old := f.startNode("c", credentials.RoleControl), f.startNode("s", credentials.RoleStorage)
+	record := &wire.Node{Id: old.self.NodeId, Incarnation: old.self.Id, Release: "old", MaxFeatureLevel: 1}
+	current.options.Maps.Publish(&clustermap.Map{Epoch: 1, Nodes: map[uint32]*wire.Node{record.Id: record}})
+	require.ErrorContains(t, current.callPeer(old), "upgrade every node to release 33871786 first")
+	require.ErrorContains(t, old.callPeer(current), "upgrade every node to release 33871786 first")
+
+	upgraded := f.startProcess(old.credentials, t.TempDir())
+	require.NoError(t, upgraded.callPeer(current), "the record describes an earlier process")
+}

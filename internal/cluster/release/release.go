@@ -13,7 +13,8 @@ import (
 const MaxFeatureLevel = FeatureLevel3
 
 // FeatureLevel2 is the first level that each group records in its own log. A state machine selects its behavior by
-// that recorded level, so an entry has one effect in every release that accepts it.
+// that recorded level, so an entry has one effect in every release that accepts it. Every running node has it,
+// so only the replay of stored entries tests for it.
 const FeatureLevel2 = 2
 
 // FeatureLevel3 starts once no node of release 33871786 remains, and belongs to format version 4. Below it, requests,
@@ -32,6 +33,16 @@ func GetVersion() string {
 		return information.Main.Version
 	}
 	return version
+}
+
+// CheckPeer refuses a running node whose release precedes 33871786. This one uses level 2 whatever the map's level is.
+func CheckPeer(nodeName, version string, maxFeatureLevel uint32) error {
+	if maxFeatureLevel < FeatureLevel2 {
+		return fmt.Errorf("node %s runs release %q of feature level %d, which cannot share a cluster with release %q; "+
+			"upgrade every node to release 33871786 first, or stop every node and start all with the newer release",
+			nodeName, version, maxFeatureLevel, GetVersion())
+	}
+	return nil
 }
 
 // CheckEntryFeatureLevel refuses an entry that a later release applies differently.

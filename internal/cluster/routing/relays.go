@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -17,7 +16,7 @@ func (r *Router) ListRelays(ctx context.Context, target rpc.Target) (relays []rp
 	current, nodeID := r.Maps.Get(), target.NodeID
 	// A suspect node may only be cut off from the root leader, and still lead other groups.
 	mayLead := current.IsUp(nodeID) || current.Nodes[nodeID].GetState() == wire.NodeState_NODE_STATE_SUSPECT
-	if !current.HasFeatureLevel(release.FeatureLevel2) || !mayLead || current.GetTarget(nodeID) != target {
+	if !mayLead || current.GetTarget(nodeID) != target {
 		return nil
 	}
 	var votersByGroup [][]uint32

@@ -47,8 +47,7 @@ func drainNode(c *call) (int, any, error) {
 		}
 	}
 	// Concurrent drains each pass the check above, so the state machine repeats it.
-	isChecked := c.state.Map.HasFeatureLevel(release.FeatureLevel2)
-	return c.updateNodes(&root.UpdateNodes{NodeIds: []uint32{node.Id}, IsDraining: &request.Enabled, IsDrainChecked: isChecked})
+	return c.updateNodes(&root.UpdateNodes{NodeIds: []uint32{node.Id}, IsDraining: &request.Enabled, IsDrainChecked: true})
 }
 
 func setMaintenance(c *call) (int, any, error) {
@@ -132,8 +131,6 @@ func (c *call) proposeUnregisteredRemoval() error {
 		return root.Refuse(root.ReasonInvalid, "node_id is %q; expected a positive integer", query.Get("node_id"))
 	case query.Get("cluster_id") != clusterID:
 		return root.Refuse(root.ReasonInvalid, "cluster_id is %q; expected %s, so the authority belongs to another cluster", query.Get("cluster_id"), clusterID)
-	case !c.state.Map.HasFeatureLevel(release.FeatureLevel2):
-		return root.Refuse(root.ReasonConflict, "node %s never registered; upgrade every node before its removal", c.PathValue("name"))
 	}
 	removal := &root.RemoveNode{NodeId: uint32(nodeID), UnregisteredName: c.PathValue("name")}
 	return c.propose(&root.Command{Kind: &root.Command_RemoveNode{RemoveNode: removal}})

@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	api "github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -20,9 +19,6 @@ func (c *call) deriveRequestID(commandIndex int) uint64 {
 
 // identifyCommand makes command take effect at most once. Every attempt must propose its commands in the same order.
 func (c *call) identifyCommand(command *root.Command) {
-	if !c.state.Map.HasFeatureLevel(release.FeatureLevel2) {
-		return
-	}
 	command.RequestId, command.DeadlineMs = c.deriveRequestID(c.commandCount), c.startClockMs+root.CommandTimeoutMs
 	c.commandCount++
 }
@@ -51,7 +47,7 @@ func (c *call) isMoveSuperseded() bool {
 
 // recordMove returns the span of the request's first attempt. It refuses a restart that could undo a later move.
 func (c *call) recordMove(request api.MoveRangeRequest) (*wire.Span, error) {
-	result, canRecord := c.findResult(), c.state.Map.HasFeatureLevel(release.FeatureLevel2) && !request.AcceptLoss
+	result, canRecord := c.findResult(), !request.AcceptLoss
 	if result != nil && !c.isMoveSuperseded() {
 		return result.Move.Span, nil
 	}

@@ -17,7 +17,6 @@ import (
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/broadcast"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -74,8 +73,6 @@ func checkTenantTitle(title string) error {
 	return nil
 }
 
-func (c *call) canCheckTitles() bool { return c.state.Map.HasFeatureLevel(release.FeatureLevel2) }
-
 func createTenant(c *call) (int, any, error) {
 	var request api.CreateTenantRequest
 	if err := c.decodeBody(&request); err != nil {
@@ -102,7 +99,7 @@ func (c *call) proposeTenant(request api.CreateTenantRequest, nonce uint64) erro
 	}
 	_, token := c.generateToken(nonce, false)
 	tenant := &wire.Tenant{Name: request.Name, Title: request.Title, Nonce: nonce, Tokens: []*wire.Token{token}}
-	return c.propose(&root.Command{RequiresUniqueTitle: c.canCheckTitles(), Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
+	return c.propose(&root.Command{RequiresUniqueTitle: true, Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
 }
 
 // isCreatorOf reports whether an attempt of this request created tenant, which may be nil.
@@ -163,12 +160,12 @@ func updateTenant(c *call) (int, any, error) {
 			update.ValueBytes = &usage.ChargedBytes
 		}
 	}
-	return c.changeTenant(tenant.Id, &root.Command{RequiresUniqueTitle: c.canCheckTitles(), Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
+	return c.changeTenant(tenant.Id, &root.Command{RequiresUniqueTitle: true, Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
 }
 
 func (c *call) setTenantState(tenantID uint64, state wire.TenantState) (int, any, error) {
 	return c.changeTenant(tenantID, &root.Command{
-		RequiresUniqueTitle: c.canCheckTitles() && state == wire.TenantState_TENANT_STATE_ACTIVE,
+		RequiresUniqueTitle: state == wire.TenantState_TENANT_STATE_ACTIVE,
 		Kind:                &root.Command_SetTenantState{SetTenantState: &root.SetTenantState{TenantId: tenantID, State: state}},
 	})
 }

@@ -32,6 +32,7 @@ func TestDelayedAttemptsDoNotRecreateAPurgedTenantsIDOrTokens(t *testing.T) {
 	setState(wire.TenantState_TENANT_STATE_PURGING)
 	setState(wire.TenantState_TENANT_STATE_PURGED)
 
+	leader.state.Results = root.NewState().Results // as after their expiry
 	require.Equal(t, wire.GetTenantSerial(purged.Id)+1, wire.GetTenantSerial(sendRequests().Id))
 	for _, token := range purged.Tokens {
 		_, isGranted := leader.state.Tenants.FindGrant(clustermap.TokenHash(token.Hash))

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -15,8 +14,7 @@ import (
 // answer is then that of the other.
 func (g *group) lookUpDiverged(request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
 	s := g.service
-	// Earlier releases lack ReadStoredHeads, and their gateways use the time of a response.
-	if s.options.FetchPeerHeads == nil || !s.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
+	if s.options.FetchPeerHeads == nil {
 		reply(nil, newDivergenceError(request.GroupId))
 		return
 	}

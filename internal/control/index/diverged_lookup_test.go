@@ -80,8 +80,7 @@ func TestDivergedLookupNeedsTwoIndependentReplicas(t *testing.T) {
 
 func TestDivergedLookupKeepsTheOtherRefusals(t *testing.T) {
 	for name, change := range map[string]func(*harness){
-		"feature level 1": func(h *harness) { h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{} }) },
-		"follower":        func(h *harness) { h.setLeading(false) },
+		"follower": func(h *harness) { h.setLeading(false) },
 		"deposed during the read": func(h *harness) {
 			fetch := h.service.options.FetchPeerHeads
 			h.service.options.FetchPeerHeads = func(request *wire.LookupRequest, done func(*wire.LookupResponse, error)) {

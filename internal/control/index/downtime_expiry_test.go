@@ -7,16 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
-	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // newHarnessWithPendingStep stores the key "live", and then moves the clocks a day ahead.
-func newHarnessWithPendingStep(t *testing.T, featureLevel uint32, isDowntime bool) *harness {
+func newHarnessWithPendingStep(t *testing.T, isDowntime bool) *harness {
 	t.Helper()
 	h := newHarness(t)
-	h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: featureLevel} })
 	h.putKeys("live")
 	if isDowntime {
 		h.startTerm(firstGroup)
@@ -27,7 +24,7 @@ func newHarnessWithPendingStep(t *testing.T, featureLevel uint32, isDowntime boo
 }
 
 func TestExpiryWithinDowntimeIsNeverAccepted(t *testing.T) {
-	h := newHarnessWithPendingStep(t, release.FeatureLevel2, true)
+	h := newHarnessWithPendingStep(t, true)
 	live := h.getHead(firstGroup, "live")
 	require.Equal(t, h.runtime.now.Add(day).UnixMilli(), h.startCommit(firstGroup).waitForResponse().LatestTimeMs)
 	for _, expected := range []wire.WriteStatus{notOwned, wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST} {
@@ -43,20 +40,15 @@ func TestExpiryWithinDowntimeIsNeverAccepted(t *testing.T) {
 }
 
 func TestExpiryWithinAJumpReplacesNoLiveValue(t *testing.T) {
-	h := newHarnessWithPendingStep(t, release.FeatureLevel2, false)
+	h := newHarnessWithPendingStep(t, false)
 	h.requireStatus(notOwned, firstGroup, h.newAbsolutePut("live", time.Hour))
 	h.requireStatus(committed, firstGroup, h.newAbsolutePut("absent", time.Hour))
 	h.setClocks(firstGroup, 0)
 	h.requireStatus(committed, firstGroup, h.newAbsolutePut("live", time.Hour))
 }
 
-func TestExpiryWithinDowntimeIsAppliedAsBeforeAtFeatureLevel1(t *testing.T) {
-	h := newHarnessWithPendingStep(t, 1, true)
-	h.requireStatus(committed, firstGroup, h.newAbsolutePut("live", time.Hour))
-}
-
 func TestValueIsNotServedAfterItsExpiryWhileDowntimeIsPending(t *testing.T) {
-	h := newHarnessWithPendingStep(t, release.FeatureLevel2, true)
+	h := newHarnessWithPendingStep(t, true)
 	h.commitAll([]*wire.Write{h.newAbsolutePut("absolute", day+time.Second), h.newExpiringPut("relative", time.Second)})
 	h.advanceClock(time.Second - time.Millisecond)
 	require.Equal(t, []string{"absolute", "live", "relative"}, h.listNames("", 10))

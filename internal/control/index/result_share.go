@@ -3,7 +3,6 @@ package index
 import (
 	"slices"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -23,10 +22,7 @@ func (c *committer) refuseExcessWrites(pending *pendingCommit) {
 	if current.ResultCount < maxTenantCount {
 		return
 	}
-	refusal := state.Outcome{Status: wire.WriteStatus_WRITE_STATUS_NOT_OWNED}
-	if c.group.service.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
-		refusal.Status = wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS
-	}
+	refusal := state.Outcome{Status: wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS}
 	commands, done := pending.commands, pending.done
 	var admittedIndexes []int
 	pending.commands = nil

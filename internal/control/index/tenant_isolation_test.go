@@ -24,14 +24,15 @@ func (h *harness) newOtherTenantsPut(ttl time.Duration) *wire.Write {
 }
 
 func TestFullShareOfResultsRefusesOnlyItsTenant(t *testing.T) {
+	const tooManyResults = wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS
 	h := newHarness(t)
 	h.service.getGroup(firstGroup).committer.maxResultCount = 100
 	h.putKeys(makeKeyNames(80)...)
 	for range 2 {
 		results := h.startCommit(firstGroup, h.newPut("refused", ""), h.newOtherTenantsPut(0)).waitForResponse().Results
-		require.Equal(t, []wire.WriteStatus{notOwned, committed}, []wire.WriteStatus{results[0].Status, results[1].Status})
+		require.Equal(t, []wire.WriteStatus{tooManyResults, committed}, []wire.WriteStatus{results[0].Status, results[1].Status})
 		require.NotZero(t, results[1].Version)
-		h.requireStatus(notOwned, firstGroup, h.newPut("refused", ""))
+		h.requireStatus(tooManyResults, firstGroup, h.newPut("refused", ""))
 		require.Nil(t, h.getHead(firstGroup, "refused"))
 		h.restart(firstGroup)
 	}
@@ -40,7 +41,7 @@ func TestFullShareOfResultsRefusesOnlyItsTenant(t *testing.T) {
 	for range 80 {
 		h.requireStatus(committed, firstGroup, h.newOtherTenantsPut(0))
 	}
-	h.requireStatus(notOwned, firstGroup, h.newOtherTenantsPut(0))
+	h.requireStatus(tooManyResults, firstGroup, h.newOtherTenantsPut(0))
 	h.putKeys("accepted")
 }
 

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/cluster/witness"
 )
@@ -63,12 +62,9 @@ func (g *group) recordCommit(done func()) {
 	done()
 }
 
-// getAppliedPosition returns nil below feature level 2, and on a replica that has lost its state.
+// getAppliedPosition returns nil on a replica that has lost its state.
 func (g *group) getAppliedPosition() *wire.CommitPosition {
 	current, index := g.service.options.Maps.Get(), g.machine.GetSummary().AppliedIndex
-	if !current.HasFeatureLevel(release.FeatureLevel2) {
-		return nil
-	}
 	term, err := g.replica.ReadEntryTerm(index)
 	if err != nil || term == 0 {
 		return nil

@@ -26,12 +26,7 @@ func (r *testReplica) HasEntry(term, index uint64) (bool, error) {
 
 func commitWitnessedWrite(t *testing.T) *wire.CommitPosition {
 	h := newHarness(t)
-	commitDelete := func() *wire.CommitPosition {
-		return call(h, h.service.Commit, &wire.CommitRequest{GroupId: firstGroup, Writes: []*wire.Write{h.newDelete("key")}}).Position
-	}
-	require.Nil(t, commitDelete(), "an earlier release would refuse the position")
-	h.publishMap(func(next *clustermap.Map) { next.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2} })
-	position := commitDelete()
+	position := call(h, h.service.Commit, &wire.CommitRequest{GroupId: firstGroup, Writes: []*wire.Write{h.newDelete("key")}}).Position
 	require.EqualValues(t, len(h.replicas[firstGroup].log), position.GetIndex())
 	call(h, h.service.Lookup, &wire.LookupRequest{GroupId: firstGroup, Witnessed: position})
 	return position

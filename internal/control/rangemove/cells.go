@@ -10,7 +10,6 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -35,11 +34,7 @@ func (p Policy) planCellMoves(current *clustermap.Map, groups []groupStats) (pla
 
 // trimUnlessEmpty returns the result of trimToTenants, or span if the source has no key in that result.
 func (m *Mover) trimUnlessEmpty(ctx context.Context, sourceGroupID uint32, span *wire.Span) (*wire.Span, error) {
-	current := m.options.Maps.Get()
-	trimmed := trimToTenants(span, current.Routes)
-	if !current.HasFeatureLevel(release.FeatureLevel2) {
-		return trimmed, nil
-	}
+	trimmed := trimToTenants(span, m.options.Maps.Get().Routes)
 	counted, err := m.options.Groups.SuggestSpan(ctx, &wire.SuggestSpanRequest{GroupId: sourceGroupID, MaxKeyCount: 1, Bounds: trimmed})
 	if counted.GetKeyCount() == 0 {
 		return span, err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index"
@@ -201,7 +200,7 @@ func (d *driver) completeMove(ctx context.Context, handover *wire.Handover) erro
 
 // discardCopy first records the cancellation, which a salvage of the source can lose while the target is down.
 func (d *driver) discardCopy(ctx context.Context) error {
-	if !d.record.IsCanceled && d.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
+	if !d.record.IsCanceled {
 		d.record.IsCanceled = true
 		if err := d.saveRecord(ctx, nil); err != nil {
 			return err
@@ -225,8 +224,8 @@ func (d *driver) waitForPhase(ctx context.Context, groupID uint32, requested, ex
 // requestPhase completes and sends step. It fails unless the group's progress belongs to this move.
 func (d *driver) requestPhase(ctx context.Context, groupID uint32, step *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
 	step.GroupId, step.Number, step.Span, step.KeepsStrayHeads = groupID, d.record.Number, d.record.Span, d.record.KeepsStrayHeads
-	if current := d.options.Maps.Get(); step.Phase == wire.MovePhase_MOVE_PHASE_RELEASED && current.HasFeatureLevel(release.FeatureLevel2) {
-		step.RouteChange = &wire.RouteChange{RoutesEpoch: current.RoutesEpoch, TargetGroupId: d.record.TargetGroupId}
+	if step.Phase == wire.MovePhase_MOVE_PHASE_RELEASED {
+		step.RouteChange = &wire.RouteChange{RoutesEpoch: d.options.Maps.Get().RoutesEpoch, TargetGroupId: d.record.TargetGroupId}
 	}
 	response, err := d.sendStep(ctx, step)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -201,11 +200,7 @@ func (d *driver) assignSpans(ctx context.Context, claims []*claim, adoption *mov
 
 // deliverAssignments waits until the groups have removed the heads that they do not own, as a move does.
 func (d *driver) deliverAssignments(ctx context.Context, claims []*claim) error {
-	var routesEpoch uint64
-	if current := d.options.Maps.Get(); current.HasFeatureLevel(release.FeatureLevel2) {
-		routesEpoch = current.RoutesEpoch
-	}
-	assignments := buildAssignments(claims, routesEpoch)
+	assignments := buildAssignments(claims, d.options.Maps.Get().RoutesEpoch)
 	for pending := slices.Clone(claims); ; {
 		if err := d.callGroups(ctx, pending, func(group *claim) *wire.SpanAssignment { return assignments[group.groupID] }); err != nil {
 			return err

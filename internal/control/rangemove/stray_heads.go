@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -90,12 +89,9 @@ func listStrayHeads(claims []*claim, unowned keyspan.Set) (strayHeads []*wire.St
 func (m *Mover) restoreStrayHeads(ctx context.Context, span *wire.Span, groupID uint32) error {
 	searchCtx, cancel := m.options.Clock.WithTimeout(ctx, straySearchTimeout)
 	defer cancel()
-	var found *wire.StrayHeads
-	if m.options.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
-		var err error
-		if found, err = m.options.Groups.FindStrayHeads(searchCtx, &wire.FindStrayHeadsRequest{GroupId: groupID, Spans: []*wire.Span{span}}); err != nil {
-			return err
-		}
+	found, err := m.options.Groups.FindStrayHeads(searchCtx, &wire.FindStrayHeadsRequest{GroupId: groupID, Spans: []*wire.Span{span}})
+	if err != nil {
+		return err
 	}
 	if len(found.GetSpans()) == 0 {
 		return fmt.Errorf("%w: accept_loss is set, but no key from %x to %x is known to lack an owner", ErrInvalidMove, span.Start, span.End)

@@ -35,21 +35,25 @@ func (e *environment) commitEntry(t *testing.T, groupID uint32, entry *wire.Inde
 	}
 }
 
-// eraseOwnership cancels a move of a suspended group at feature level 1, by setting its time back by a millisecond.
+// eraseOwnership leaves what a canceled move of a suspended group did at feature level 1: heads, but no spans.
 func (e *environment) eraseOwnership(t *testing.T, groupID uint32) {
 	recorded, err := e.newMover(Policy{}).loadDriver(e.ctx)
 	require.NoError(t, err)
-	step := &wire.StepMoveRequest{Number: recorded.record.Number + 1, Span: &wire.Span{End: makeKey(1)}, Phase: state.PhaseExporting}
-	e.commitEntry(t, groupID, &wire.IndexEntry{MoveStep: step})
-	e.commitEntry(t, groupID, &wire.IndexEntry{IsSuspension: true})
-	for {
-		claimed, err := e.RepairGroup(e.ctx, &wire.RepairGroupRequest{GroupId: groupID})
-		require.NoError(t, err)
-		if len(claimed.Spans) == 0 {
-			break
-		}
-		e.commitEntry(t, groupID, &wire.IndexEntry{TimeMs: claimed.Handover.TimeMs - 1, RewindFromMs: claimed.Handover.TimeMs})
+	keyless := &wire.Span{End: []byte{0}}
+	e.commitEntry(t, groupID, &wire.IndexEntry{InitialSpans: []*wire.Span{keyless}})
+	if number := recorded.record.Number; number > 0 { // The group admits moves again after an assignment.
+		e.commitEntry(t, groupID, &wire.IndexEntry{Repair: &wire.RepairGroupRequest{
+			Number: number, Assignment: &wire.SpanAssignment{Spans: []*wire.Span{keyless}},
+		}})
 	}
+	for _, phase := range []wire.MovePhase{state.PhaseExporting, state.PhaseFrozen, state.PhaseReleased, state.PhasePurged} {
+		step := &wire.StepMoveRequest{Number: recorded.record.Number + 1, Span: keyless, Phase: phase}
+		e.commitEntry(t, groupID, &wire.IndexEntry{MoveStep: step})
+	}
+	e.commitEntry(t, groupID, &wire.IndexEntry{IsSuspension: true})
+	claimed, err := e.RepairGroup(e.ctx, &wire.RepairGroupRequest{GroupId: groupID})
+	require.NoError(t, err)
+	require.Empty(t, claimed.Spans)
 	require.NoError(t, e.startGeneration(e.ctx))
 }
 

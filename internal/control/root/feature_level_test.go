@@ -44,12 +44,10 @@ func TestFeatureLevelRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 
 func TestOnlyAnEntrySelectsTheBehaviorOfAFeatureLevel(t *testing.T) {
 	state := NewState()
-	state.Map.Settings = &wire.Settings{FeatureLevel: 1}
-	require.Zero(t, state.Map.GetEntryFeatureLevel(), "a release of level 1 stops at the field")
-
-	state.Map.Settings.FeatureLevel = release.FeatureLevel2
+	state.Map.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2}
 	state, _ = state.Apply(&Entry{})
 	require.False(t, state.HasFeatureLevel(release.FeatureLevel2))
+	state.Map.Settings.FeatureLevel = 1 // Old data has this level until every node has registered.
 	state, _ = state.Apply(&Entry{FeatureLevel: state.Map.GetEntryFeatureLevel()})
 	state, _ = state.Apply(&Entry{})
 	require.True(t, state.HasFeatureLevel(release.FeatureLevel2))

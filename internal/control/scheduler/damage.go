@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -56,7 +55,7 @@ func (s *Scheduler) planGaps() []*root.Command {
 	if len(gaps.Prefixes) == 0 {
 		s.gapsCommittedClockMs = s.state.Header.ClockMs // Only a later entry shows that this state was current at a report.
 	}
-	if len(gaps.Prefixes) == 0 || !s.state.Map.HasFeatureLevel(release.FeatureLevel2) {
+	if len(gaps.Prefixes) == 0 {
 		return nil
 	}
 	return []*root.Command{{Kind: &root.Command_RecordGaps{RecordGaps: gaps}}}

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -38,9 +37,7 @@ func (s *Scheduler) planNodeStates(sinceLastPlan time.Duration, now time.Time) (
 		}
 		if state := s.selectState(node, silentDomains[node.Domain], now); state != node.State {
 			change := &root.SetNodeState{NodeId: node.Id, Incarnation: node.Incarnation, State: state}
-			if s.state.Map.HasFeatureLevel(release.FeatureLevel2) {
-				change.DirectoryEpoch = node.storage.GetDirectoryEpoch()
-			}
+			change.DirectoryEpoch = node.storage.GetDirectoryEpoch()
 			commands = append(commands, &root.Command{Kind: &root.Command_SetNodeState{SetNodeState: change}})
 		}
 	}

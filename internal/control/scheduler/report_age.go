@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/client/admin"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -19,9 +18,6 @@ type reportClock struct {
 func (n *observedNode) dateReport(request *wire.HeartbeatRequest, now time.Time) (nonce uint64) {
 	clock := &n.reportClock
 	switch {
-	case n.MaxFeatureLevel < release.FeatureLevel2: // It returns no nonce.
-		clock.completeUntil = now
-		return 0
 	case clock.nonceIssuedAt.IsZero():
 		clock.nonceIssuedAt = now
 	case request.Nonce == uint64(clock.nonceIssuedAt.UnixNano()):

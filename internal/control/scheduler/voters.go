@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -145,7 +144,7 @@ func (s *Scheduler) planGroups(now time.Time) []*root.Command {
 // creation ended.
 func (s *Scheduler) needsNewCreation(group *wire.Group) bool {
 	current := s.state.Map
-	return group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING && current.HasFeatureLevel(release.FeatureLevel2) && !current.AwaitsConfirmation() &&
+	return group.Phase == wire.GroupPhase_GROUP_PHASE_CREATING && !current.AwaitsConfirmation() &&
 		slices.ContainsFunc(root.ListReplicaNodes(group.Voters), func(nodeID uint32) bool { return s.nodesByID[nodeID].isLost() })
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/control/consensus"
 )
 
@@ -30,7 +29,7 @@ func (t lagTracker) listLaggingNodes(current *clustermap.Map, status *consensus.
 			delete(t, peer.ReplicaID)
 		case !isTracked || peer.IsResponsive && peer.MatchIndex >= expected.index:
 			t[peer.ReplicaID] = expectedEntry{status.AppliedIndex, now}
-		case now.Sub(expected.since) > maxVoterLag && current.HasFeatureLevel(release.FeatureLevel2):
+		case now.Sub(expected.since) > maxVoterLag:
 			nodeIDs = append(nodeIDs, nodeID)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"net/http"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/encoding/progress"
 	"github.com/corvane/certkv/internal/encoding/stream"
@@ -49,9 +48,7 @@ func (s *server) route(exchange *httpserver.Exchange, operation *gateway.Operati
 	case stream.Path:
 		return serveStream(exchange, operation)
 	case "/healthz":
-		if s.gateway.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
-			exchange.AddField(progress.Header, []byte("1"))
-		}
+		exchange.AddField(progress.Header, []byte("1"))
 		return httpio.WriteJSON(exchange, http.StatusOK, map[string]string{"status": "ok"})
 	case "/readyz":
 		if s.isStopping.Load() {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/bootclock"
@@ -96,7 +95,7 @@ func (c *Client) RequestWallClockReport() { c.reporter.RequestReport() }
 // get it too, so that a new leader need not wait for it. It does not block.
 func (c *Client) ReportWallClock() {
 	local, current := bootclock.Read(), c.Maps.Get()
-	if !current.HasFeatureLevel(release.FeatureLevel2) {
+	if current.Epoch == 0 {
 		return
 	}
 	steadySinceUnixMs, isDue := c.reporter.StartReport(local)

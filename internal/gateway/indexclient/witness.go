@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -20,9 +19,6 @@ const (
 // gateway's writes before it serves another gateway. The response announces a declared loss. It does not block.
 func (c *Client) ReportCommits() {
 	current := c.Maps.Get()
-	if !current.HasFeatureLevel(release.FeatureLevel2) {
-		return
-	}
 	request := &wire.ReportCommitsRequest{Positions: c.positions.CopyPositions(), WaitMs: uint32(commitReportWait.Milliseconds()), MapEpoch: current.Epoch}
 	for _, nodeID := range listControlNodes(current) {
 		if _, isPending := c.pendingReports.LoadOrStore(nodeID, true); isPending {

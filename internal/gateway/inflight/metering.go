@@ -9,7 +9,6 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/metering"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -21,9 +20,6 @@ const (
 
 func (a *Admitter) startMeter(runtimeDirectory string) {
 	a.meter = metering.NewMeter(a.Incarnation, func(ctx context.Context, report *wire.RequestReport) error {
-		if clusterMap := a.Maps.Get(); report.IsInherited && clusterMap.Epoch > 0 && !clusterMap.HasFeatureLevel(release.FeatureLevel2) {
-			return nil // An older leader would refuse it forever, and so block all later reports.
-		}
 		layout, err := routing.CallLeader(ctx, a.Router, clustermap.RootGroupID, wire.ReportRequests, report, reportTimeout)
 		if len(layout.GetCells()) > 0 {
 			a.affinityLayout.Store(layout)

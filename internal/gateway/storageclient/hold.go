@@ -9,7 +9,6 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -100,9 +99,6 @@ func (h *Hold) Release() {
 
 func (h *Hold) sendDuration(duration time.Duration) {
 	clusterMap := h.client.Maps.Get()
-	if !clusterMap.HasFeatureLevel(release.FeatureLevel2) {
-		return
-	}
 	request := &wire.HoldBodyRequest{StorageId: h.id[:], DownloadId: h.downloadID, DurationMs: uint32(duration.Milliseconds())}
 	for _, nodeID := range h.listNodeIDs(clusterMap) {
 		wire.HoldBody.Start(h.client.Router.Client, clusterMap.GetTarget(nodeID), request, nil, transferTimeout, func(*wire.Empty, error) {})

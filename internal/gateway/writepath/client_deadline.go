@@ -18,8 +18,7 @@ import (
 // The client does not know its key's group, so it gets a deadline for all of its tenant's keys: DIGEST;GROUP=TIME;...
 // Each TIME is that group's elapsed time at issue, and the write may take effect for getRetention from then. Gateways
 // must therefore agree on getRetention. DIGEST identifies the tenant's routes, so one group at most accepts a key.
-// It is followed by ;issued=EPOCH,UNIX_SECONDS, which earlier releases ignore. A group that has imported the key since the
-// routes of EPOCH refuses the write.
+// It is followed by ;issued=EPOCH. A group that has imported the key since the routes of EPOCH refuses the write.
 
 const (
 	// noGroupID as a write's deadline group permits only a stored result.
@@ -29,9 +28,7 @@ const (
 	maxIssueLead = 30 * time.Second
 	// maxCallDuration is the longest retry timeout of the clients, plus their last attempt without its upload.
 	maxCallDuration = 65 * time.Second
-	// maxGatewaySkew is the difference of the gateways' wall clocks that ends no deadline early.
-	maxGatewaySkew = time.Minute
-	issueLabel     = ";issued="
+	issueLabel      = ";issued="
 )
 
 // The refusals after which a client needs a new deadline.
@@ -59,7 +56,6 @@ func (s *Service) IssueDeadline(tenantID uint64) []byte {
 	routes := s.tenantRoutes.findRoutes(clusterMap, tenantID)
 	text := strconv.AppendUint(nil, routes.digest, 16)
 	text = strconv.AppendUint(append(text, issueLabel...), clusterMap.RoutesEpoch, 10)
-	text = strconv.AppendInt(append(text, ','), now.Unix(), 10)
 	for _, groupID := range routes.groupIDs {
 		if elapsedMs, ok := s.index.ConvertTime(groupID, now); ok {
 			text = strconv.AppendInt(appendGroupLabel(text, groupID), elapsedMs, 10)
@@ -68,26 +64,16 @@ func (s *Service) IssueDeadline(tenantID uint64) []byte {
 	return text
 }
 
-// isPossiblyRevived reports a deadline that is older than lifetime by the wall clock, and whose range may have left and
-// returned. Its group's elapsed time may have stood still while the result of a repeated call expired in another group.
-// A wrong clock blocks no write, because the next deadline has the current routesEpoch. Groups detect this themselves,
-// without a clock, only for the moves at feature level 2.
-func isPossiblyRevived(text []byte, routesEpoch uint64, lifetime time.Duration) bool {
-	issuedEpoch, issuedAt, ok := parseIssue(text)
-	return ok && issuedEpoch < routesEpoch && time.Since(issuedAt) > lifetime+maxGatewaySkew
-}
-
-// parseIssue reports false for a deadline that an earlier release has issued.
-func parseIssue(text []byte) (routesEpoch uint64, issuedAt time.Time, ok bool) {
+// parseRoutesEpoch returns 0 for a deadline without one. Release 33871786 appends a comma and a time.
+func parseRoutesEpoch(text []byte) uint64 {
 	_, issueText, _ := bytes.Cut(text, []byte(issueLabel))
 	issueText, _, _ = bytes.Cut(issueText, []byte(";"))
-	epochText, secondsText, _ := bytes.Cut(issueText, []byte(","))
+	epochText, _, _ := bytes.Cut(issueText, []byte(","))
 	routesEpoch, err := strconv.ParseUint(string(epochText), 10, 64)
 	if err != nil {
-		return 0, time.Time{}, false
+		return 0
 	}
-	issuedAtSeconds, err := strconv.ParseInt(string(secondsText), 10, 64)
-	return routesEpoch, time.Unix(issuedAtSeconds, 0), err == nil
+	return routesEpoch
 }
 
 // getRepeatedCallRetention covers a caller that repeats a client's call within idempotencyWindow of its failure.
@@ -137,7 +123,7 @@ func (s *Service) parseClientDeadline(text, indexKey []byte) (clientDeadline, er
 	case !hasGroup:
 		return clientDeadline{refusal: ErrDeadlineRequired}, nil
 	}
-	routesEpoch, _, _ := parseIssue(text) // Without one, the deadline precedes every recorded import.
+	routesEpoch := parseRoutesEpoch(text) // Without one, the deadline precedes every recorded import.
 	return clientDeadline{refusal: ErrDeadlineExpired, groupID: groupID, issuedAtMs: int64(issuedAtMs), routesEpoch: max(routesEpoch, 1)}, nil
 }
 

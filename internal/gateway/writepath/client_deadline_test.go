@@ -2,7 +2,6 @@ package writepath
 
 import (
 	"fmt"
-	"regexp"
 	"testing"
 	"time"
 
@@ -92,25 +91,8 @@ func TestRouteDigestChangesOnlyWithTheTenantsRoutes(t *testing.T) {
 	}
 }
 
-func TestOldDeadlineEndsOnceRoutesHaveChanged(t *testing.T) {
-	c := startFakeCluster(t, func(c *fakeCluster) {
-		c.OnWrite = func(write *wire.Write) (wire.WriteStatus, error) {
-			if write.DeadlineGroupId != fakecluster.GroupID {
-				return wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, nil
-			}
-			return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
-		}
-	})
-	deleteKey := func(deadline []byte) error {
-		return c.beginOperation(t).Delete([]byte("key"), Options{IdempotencyKey: []byte("id"), Deadline: deadline})
+func TestRoutesEpochIsReadFromDeadlinesOfBothReleases(t *testing.T) {
+	for text, expected := range map[string]uint64{"1f;issued=7;2=900": 7, "1f;issued=7,1800000000;2=900": 7, "1f;2=900": 0} {
+		require.Equal(t, expected, parseRoutesEpoch([]byte(text)), text)
 	}
-	require.NoError(t, deleteKey(nil)) // This samples the group's time.
-	recent := c.service.IssueDeadline(1)
-	// The group's elapsed time has stood still since this one was issued.
-	old := regexp.MustCompile(`,\d+`).ReplaceAll(recent, fmt.Appendf(nil, ",%d", time.Now().Add(-279*time.Second).Unix()))
-	require.NoError(t, deleteKey(old))
-
-	require.NoError(t, c.Base.Maps.Apply(&wire.MapDelta{BaseEpoch: 1, Epoch: 2, RoutesEpoch: 2, Routes: []*wire.Route{{GroupId: fakecluster.GroupID}}}))
-	require.ErrorIs(t, deleteKey(old), ErrDeadlineExpired)
-	require.NoError(t, deleteKey(recent))
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -149,7 +148,7 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 // one.
 func (w *Writer) cancelUnansweredAttempts(pending *pendingWrite) (isCanceled bool) {
 	groupID := pending.Deadline.GroupId
-	if groupID == pending.GroupID || groupID == noGroupID || !w.service.Maps.Get().HasFeatureLevel(release.FeatureLevel2) || w.request.CheckDeadline() != nil {
+	if groupID == pending.GroupID || groupID == noGroupID || w.request.CheckDeadline() != nil {
 		return false
 	}
 	cancellation := &indexclient.Commit{GroupID: groupID}
@@ -168,9 +167,7 @@ func (s *Service) routeWrite(pending *pendingWrite, deadline time.Time) (ok bool
 	}
 	pending.Deadline.GroupId = pending.GroupID
 	pending.Deadline.ElapsedMs, ok = s.index.ConvertTime(pending.GroupID, deadline)
-	if clusterMap.HasFeatureLevel(release.FeatureLevel2) {
-		pending.Deadline.RoutesEpoch = cmp.Or(pending.clientDeadline.routesEpoch, clusterMap.RoutesEpoch)
-	}
+	pending.Deadline.RoutesEpoch = cmp.Or(pending.clientDeadline.routesEpoch, clusterMap.RoutesEpoch)
 	pending.clientDeadline.limitAttempt(&pending.Command)
 	return ok
 }

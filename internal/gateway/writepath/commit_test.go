@@ -193,14 +193,3 @@ func TestUnansweredWriteTakesNewRoutesAfterItsRangeReturns(t *testing.T) {
 	require.Len(t, sentEpochs, 3)
 	require.Equal(t, []uint64{2, 2, 3}, []uint64{<-sentEpochs, <-sentEpochs, <-sentEpochs})
 }
-
-func TestRoutesEpochIsNotSentBelowFeatureLevel2(t *testing.T) {
-	c := startFakeCluster(t, func(c *fakeCluster) {
-		c.OnWrite = func(write *wire.Write) (wire.WriteStatus, error) {
-			assert.Zero(t, write.DeadlineRoutesEpoch)
-			return wire.WriteStatus_WRITE_STATUS_COMMITTED, nil
-		}
-	})
-	require.NoError(t, c.Base.Maps.Apply(&wire.MapDelta{BaseEpoch: 1, Epoch: 2, RoutesEpoch: 2, Routes: []*wire.Route{{GroupId: fakecluster.GroupID}}}))
-	require.NoError(t, setTimeout(c.beginOperation(t), time.Minute).Delete([]byte("key"), Options{}))
-}

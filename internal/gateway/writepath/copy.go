@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -42,7 +41,7 @@ func (w *Writer) Copy(key []byte, source CopySource, attributes Attributes, opti
 	if err := w.prepareWrite(pending, inflight.ActionWrite, key, &attributes, options); err != nil {
 		return nil, err
 	}
-	pending.Identity.IsCopy = pending.Identity.Fingerprint != 0 && w.service.Maps.Get().HasFeatureLevel(release.FeatureLevel2)
+	pending.Identity.IsCopy = pending.Identity.Fingerprint != 0
 
 	head, refusal := w.findSource(source)
 	if refusal == nil {

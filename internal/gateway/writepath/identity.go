@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
@@ -32,9 +31,6 @@ func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Option
 	mutation.Condition = options.Condition
 	if pending.clientDeadline, err = w.service.parseClientDeadline(options.Deadline, mutation.Key); err != nil {
 		return err
-	}
-	if isPossiblyRevived(options.Deadline, w.service.Maps.Get().RoutesEpoch, getRetention(valueSize)) {
-		pending.clientDeadline = clientDeadline{refusal: ErrDeadlineExpired}
 	}
 	isRepeatable := len(options.IdempotencyKey) > 0 && !bytes.HasPrefix(options.IdempotencyKey, []byte(attribute.SingleCallKeyPrefix))
 	// The size of a copy is set later, and may differ between its attempts.
@@ -71,7 +67,7 @@ func (w *Writer) waitForMap() error {
 
 // identifyContent lets the index refuse a retry that would undo a later write.
 func (w *Writer) identifyContent(pending *pendingWrite, attempt ClientAttempt) {
-	if attempt == AttemptUnmarked || !w.service.Maps.Get().HasFeatureLevel(release.FeatureLevel2) {
+	if attempt == AttemptUnmarked {
 		return
 	}
 	identity := pending.Identity
