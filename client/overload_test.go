@@ -68,3 +68,10 @@ func TestOverloadedGatewayIsSkippedOnlyByTheRefusedCall(t *testing.T) {
 	require.Greater(t, len(first.getIdempotencyKeys()), 1)
 	require.LessOrEqual(t, len(first.getIdempotencyKeys()), callCount)
 }
+
+func TestOverloadedGatewayIsTriedAgainIfTheOtherIsDown(t *testing.T) {
+	overloaded, down := startGateway(t, refuseAsOverloaded, respondWithValue("v", "v")), startGateway(t, respondAsProxy(502))
+	_, err := newClient(t, client.Config{}, overloaded, down).Get(t.Context(), "key", nil)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(down.getIdempotencyKeys()), 1)
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -27,7 +28,7 @@ func (e *endpoint) tryUse(now int64) bool {
 }
 
 // chooseEndpoint follows the tenant's preference, or else rotates. It skips the gateways that failed recently, and if
-// all did, it takes the oldest failure. It also skips overloaded, which may be nil, unless that is the only one.
+// all did, it takes the oldest failure. overloaded, unless nil, has just refused this call, and follows the others that work.
 func (t *Transport) chooseEndpoint(overloaded *endpoint) *endpoint {
 	now, first := time.Now().UnixNano(), t.nextIndex.Add(1)
 	position, hasPreference := t.preference.DrawPosition()
@@ -37,7 +38,7 @@ func (t *Transport) chooseEndpoint(overloaded *endpoint) *endpoint {
 		if hasPreference {
 			candidate = &t.endpoints[position.GetEndpointIndex(rank, len(t.endpoints))]
 		}
-		if candidate == overloaded && len(t.endpoints) > 1 {
+		if candidate == overloaded {
 			continue
 		}
 		if candidate.tryUse(now) {
@@ -48,5 +49,5 @@ func (t *Transport) chooseEndpoint(overloaded *endpoint) *endpoint {
 			oldest = candidate
 		}
 	}
-	return oldest
+	return cmp.Or(overloaded, oldest)
 }

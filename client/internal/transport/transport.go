@@ -167,6 +167,7 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 		if ctx.Err() == nil {
 			gateway.recordAttempt(result.isGatewayFault && !result.isOverload) // An overload may concern only this tenant or key.
 		}
+		overloaded = nil
 		if result.isOverload {
 			overloaded = gateway
 		}

@@ -76,6 +76,7 @@ func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, pa
 }
 
 func (r *tenantRequest) finishResponse(exchange *httpserver.Exchange, err error) {
+	err = r.operation.AttributeToTimeout(err)
 	r.issueDeadline(exchange, err)
 	if err != nil {
 		writeError(exchange, err)

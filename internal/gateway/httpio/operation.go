@@ -36,7 +36,7 @@ func RecordOutcome(exchange *httpserver.Exchange, operation *gateway.Operation, 
 	outcome := inflight.Outcome{Kind: kind, Status: exchange.Response.StatusCode()}
 	// This gateway may be the one that is cut off. A proxy that selects a gateway per connection would send it each retry.
 	if outcome.Status == http.StatusServiceUnavailable && failure != nil {
-		code := apierror.Classify(failure).Code
+		code := apierror.Classify(operation.AttributeToTimeout(failure)).Code
 		exchange.ShouldReconnect = code == "unavailable" || code == "body_unavailable"
 	}
 	outcome.ReceivedBytes, outcome.SentBytes = exchange.GetBodySizes()

@@ -64,7 +64,11 @@ func (r *Request) waitToRetry(backoff int) bool {
 	if delay == routing.RetryDelay {
 		delay = min(max(delay, (limits.AnswerTimeout-remaining)/ageToRetryDelayRatio), MaxRetryDelay)
 	}
-	if time.Until(r.getWorkDeadline()) <= delay {
+	if remaining <= delay {
+		return false
+	}
+	if r.hasShortTimeout() && time.Until(r.callerDeadline) <= delay {
+		r.Task.Sleep(time.Until(r.callerDeadline)) // The failure then counts as a timeout, and not against this gateway.
 		return false
 	}
 	r.admitter.metrics.retries.Inc()

@@ -48,3 +48,15 @@ func (r *Request) CheckTimeout() error {
 	}
 	return nil
 }
+
+// AttributeToTimeout gives a 503 the code request_expired once the timeout has passed. Its own code would tell the
+// client to avoid this gateway, for which a short timeout is no evidence.
+func (r *Request) AttributeToTimeout(err error) error {
+	if err == nil || r.CheckTimeout() == nil {
+		return err
+	}
+	if failure := apierror.Classify(err); failure.Code == "unavailable" || failure.Code == "body_unavailable" {
+		return apierror.Errorf(apierror.KindUnavailable, "request_expired", "X-Timeout-Ms has passed: %s", failure.Message)
+	}
+	return err
+}

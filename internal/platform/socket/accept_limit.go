@@ -17,8 +17,9 @@ const (
 	maxRatePerCore = 4000
 	// The connections whose clients have left are closed this often.
 	hangupCheckInterval = 100 * time.Millisecond
-	// After maxDeferral, a connection is passed on at any load, so that its request is answered in time.
-	maxDeferral = 4 * time.Second
+	// After maxDeferral, a connection is passed on at any load, so that its request is answered in time,
+	// and an upgrade to a stream does not time out.
+	maxDeferral = 2500 * time.Millisecond
 	// minDeferredLimit is covered by reservedDescriptorCount.
 	minDeferredLimit = 128
 	peekBytes        = 1024
