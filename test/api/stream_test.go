@@ -12,7 +12,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -130,21 +132,36 @@ func TestEachStreamedRequestHasItsOwnTenant(t *testing.T) {
 	}, waitTimeout, pollInterval)
 }
 
-func TestRevocationHoldsOnAnOpenStream(t *testing.T) {
-	opener, other := createNamespace(t), createNamespace(t)
+// rawStream sends frames as they are.
+type rawStream struct {
+	*streamtest.Peer
+	t *testing.T
+}
+
+func openRawStream(t *testing.T, token string) rawStream {
 	connection, err := net.Dial("tcp", strings.TrimPrefix(description.Gateways[0], "http://"))
 	require.NoError(t, err)
-	defer connection.Close()
-	peer, err := streamtest.Upgrade(connection, opener.Token)
+	t.Cleanup(func() { _ = connection.Close() })
+	require.NoError(t, connection.SetDeadline(time.Now().Add(2*waitTimeout)))
+	peer, err := streamtest.Upgrade(connection, token)
 	require.NoError(t, err)
-	exchangeFrames := func(sent stream.Frame) (received stream.Frame) {
-		require.NoError(t, peer.WriteFrames(sent))
-		for received.ID != sent.ID {
-			received, err = peer.ReadFrame()
-			require.NoError(t, err)
+	return rawStream{peer, t}
+}
+
+// exchangeFrames returns the next frame with the id of sent.
+func (s rawStream) exchangeFrames(sent stream.Frame) stream.Frame {
+	require.NoError(s.t, s.WriteFrames(sent))
+	for {
+		received, err := s.ReadFrame()
+		if require.NoError(s.t, err); received.ID == sent.ID {
+			return received
 		}
-		return received
 	}
+}
+
+func TestRevocationHoldsOnAnOpenStream(t *testing.T) {
+	opener, other := createNamespace(t), createNamespace(t)
+	exchangeFrames := openRawStream(t, opener.Token).exchangeFrames
 	newMessage := func(id uint32, startLine, token string, isLast bool) stream.Frame {
 		return stream.Frame{Type: stream.TypeMessage, ID: id, IsLast: isLast, Header: []byte(startLine + "\r\nAuthorization: Bearer " + token + "\r\n")}
 	}
@@ -158,6 +175,29 @@ func TestRevocationHoldsOnAnOpenStream(t *testing.T) {
 	require.Contains(t, string(exchangeFrames(newMessage(2, "GET /v1/keys/a", opener.Token, true)).Header), "HTTP/1.1 401")
 	require.Contains(t, string(exchangeFrames(newMessage(3, "GET /v1/keys/a", other.Token, true)).Header), "HTTP/1.1 404")
 	require.Contains(t, string(exchangeFrames(newMessage(4, "GET /v1/admin/status", description.AdminToken, true)).Header), "HTTP/1.1 400")
+}
+
+func TestStreamedWriteWithAWrongLengthHasNoEffect(t *testing.T) {
+	token := createNamespace(t).Token
+	requireStatus(t, 200, newRequest(t, token, "PUT", "/v1/keys/a", "old"))
+	peer := openRawStream(t, token)
+	for index, test := range []struct{ method, field, inline, data string }{
+		{"PUT", "Content-Length: 10", "abc", strings.Repeat("x", 100)},
+		{"PUT", "Content-Length: 10", "abc", "x"},
+		{"PUT", "Content-Length: 100000", "", strings.Repeat("x", 100)},
+		{"PUT", "Content-Length: 3", "abc", "x"},
+		{"PUT", "Content-Length: 0", "", "x"},
+		{"DELETE", "Content-Length: 0", "", "a body"},
+		{"PUT", "Transfer-Encoding: chunked", "", "1\r\nx\r\n0\r\n\r\n"},
+	} {
+		id, header := uint32(index+1), test.method+" /v1/keys/a\r\nAuthorization: Bearer "+token+"\r\n"+test.field+"\r\n"
+		received := peer.exchangeFrames(stream.Frame{Type: stream.TypeMessage, ID: id, Header: []byte(header), Body: []byte(test.inline)})
+		if received.Type == stream.TypeCredit {
+			received = peer.exchangeFrames(stream.Frame{Type: stream.TypeData, IsLast: true, ID: id, Body: []byte(test.data)})
+		}
+		assert.Contains(t, string(received.Header), "HTTP/1.1 400", "%+v", test)
+	}
+	require.Equal(t, "old", string(requireStatus(t, 200, newRequest(t, token, "GET", "/v1/keys/a", "")).body))
 }
 
 func TestStreamNeedsATokenAndItsProtocol(t *testing.T) {

@@ -233,7 +233,7 @@ func TestOnlyTheFirstRequestWaitsForAnUpgradeThatHangs(t *testing.T) {
 			require.ErrorIs(t, dialer.Open(t.Context(), "token"), stream.ErrNoStream)
 			require.Zero(t, time.Since(startedAt))
 		}
-		require.Equal(t, int32(5), upgradeCount.Load())
+		require.Equal(t, int32(4), upgradeCount.Load())
 		time.Sleep(time.Minute) // The last attempt ends.
 	})
 }

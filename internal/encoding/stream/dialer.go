@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	upgradeTimeout = 3 * time.Second
+	// upgradeTimeout exceeds the time for which a saturated gateway defers a new connection.
+	upgradeTimeout = 6 * time.Second
 	// After a gateway or a proxy has refused an upgrade, the next one follows after refusalDelay. No request waits for
 	// that one, because it may be refused as slowly.
 	refusalDelay = 2 * time.Second

@@ -62,7 +62,9 @@ func (e *Exchange) parseFrameHeader(text []byte) (length int, err error) {
 			}
 		}
 		value = bytes.Trim(value, " \t")
-		if len(name) != len(fasthttp.HeaderContentLength) || !bytes.EqualFold(name, []byte(fasthttp.HeaderContentLength)) {
+		if isNamed(name, fasthttp.HeaderTransferEncoding) {
+			return 0, fmt.Errorf("Transfer-Encoding is %.30q, but a frame has the body as it is", value)
+		} else if !isNamed(name, fasthttp.HeaderContentLength) {
 			header.AddBytesKV(name, value)
 			continue
 		}
@@ -73,6 +75,10 @@ func (e *Exchange) parseFrameHeader(text []byte) (length int, err error) {
 		length = declared
 	}
 	return length, nil
+}
+
+func isNamed(name []byte, expected string) bool {
+	return len(name) == len(expected) && bytes.EqualFold(name, []byte(expected))
 }
 
 func isBlank(character byte) bool { return character == ' ' || character == '\t' }

@@ -66,19 +66,29 @@ func (e *Exchange) readStreamedHeader(frame stream.Frame) error {
 		return err
 	case !stream.IsOperation(e.Target.Path):
 		return fmt.Errorf("the path is %.200q; expected a tenant's route of the native API", e.Target.Path)
-	case length != ChunkedLength && (length < len(frame.Body) || frame.IsLast && length > len(frame.Body)):
-		return fmt.Errorf("Content-Length is %d, but the frame has a body of %d bytes", length, len(frame.Body))
 	case e.body.length != 0:
 		e.Request.Header.SetContentLength(e.body.length)
 	}
-	return nil
+	return checkStreamedLength(length, len(frame.Body), frame.IsLast)
+}
+
+// checkStreamedLength requires that a body reaches its declared length exactly with its last frame. A handler may stop
+// reading at that length, so the bytes that reach it are withheld otherwise.
+func checkStreamedLength(length, receivedBytes int, isLast bool) error {
+	switch {
+	case length == ChunkedLength || receivedBytes == length && isLast || receivedBytes < length && !isLast:
+		return nil
+	case isLast:
+		return fmt.Errorf("the frames have %d bytes, but Content-Length is %d", receivedBytes, length)
+	}
+	return fmt.Errorf("the frames have %d bytes and continue, but Content-Length is %d", receivedBytes, length)
 }
 
 func (r *bodyReader) readStreamed(destination []byte) (int, error) {
 	e := r.exchange
 	count, err := e.streamed.ReadBody(e.Task, destination, e.input.deadline)
-	if total := r.byteCount + count; r.length != ChunkedLength && (total > r.length || errors.Is(err, io.EOF) && total < r.length) {
-		return 0, fmt.Errorf("the frames have %d bytes, but Content-Length is %d", total, r.length)
+	if err := checkStreamedLength(r.length, r.byteCount+count, errors.Is(err, io.EOF)); err != nil {
+		return 0, err
 	}
 	return count, err
 }
@@ -86,8 +96,10 @@ func (r *bodyReader) readStreamed(destination []byte) (int, error) {
 // finishStreamed is finishRequest for a request of a stream.
 func (e *Exchange) finishStreamed() {
 	request := e.streamed
-	if e.ShouldReconnect {
-		request.DrainStream()
+	if status := e.Response.StatusCode(); e.ShouldReconnect {
+		request.DrainFailingStream()
+	} else {
+		request.IsSuccessful = status < fasthttp.StatusBadRequest || status == fasthttp.StatusNotFound
 	}
 	e.separateLargeBody()
 	body := e.prepareInlineBody()

@@ -74,6 +74,19 @@ func TestStreamsOfOneTenantLeaveMemoryForOthers(t *testing.T) {
 	require.Equal(t, []int{90, 0, 5}, []int{countAccepted(1, 1000), countAccepted(1, 1000), countAccepted(2, 5)})
 }
 
+func TestFailureDrainsOnlyAStreamWithoutSuccesses(t *testing.T) {
+	for _, hasSuccess := range []bool{false, true} {
+		s := newUnconnectedSession(New(nil, nil), 1)
+		s.receiveFrame(t, newMessage(1), promptArrival)
+		s.receiveFrame(t, newMessage(2), promptArrival)
+		other := s.requests[2]
+		other.StartedAt, other.IsSuccessful = promptArrival, hasSuccess
+		other.Close()
+		s.requests[1].DrainFailingStream()
+		require.Equal(t, !hasSuccess, s.isDraining)
+	}
+}
+
 func TestPingsQueueOnePong(t *testing.T) {
 	s := newUnconnectedSession(New(nil, nil), 1)
 	for id := range uint32(1000) {

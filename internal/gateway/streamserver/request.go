@@ -14,6 +14,9 @@ import (
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
+// minFailureTime is the time without a success after which a failure drains a stream.
+const minFailureTime = 5 * time.Second
+
 var errCanceled = errors.New("the client has canceled the request")
 
 var requestPool = sync.Pool{New: func() any { return new(Request) }}
@@ -24,6 +27,8 @@ type Request struct {
 	Frame stream.Frame
 	// StartedAt is when the server read Frame.
 	StartedAt time.Time
+	// IsSuccessful is for the handler to set if the response shows that the gateway reaches the cluster.
+	IsSuccessful bool
 
 	session     *session
 	content     []byte // of Frame; from buffer.Get
@@ -76,8 +81,17 @@ func (r *Request) IsDisconnected(task *eventloop.Task) bool {
 	return r.isCanceled.Load()
 }
 
-// DrainStream asks the client to send its next requests on another connection.
-func (r *Request) DrainStream() { r.session.startDrain() }
+// DrainFailingStream follows a failure that another gateway might not have had. It asks the client to send its next
+// requests on another connection, unless others succeed: one key or one index group must not interrupt all tenants.
+func (r *Request) DrainFailingStream() {
+	s := r.session
+	s.mutex.Lock()
+	isFailing := time.Since(s.succeededAt) >= minFailureTime
+	s.mutex.Unlock()
+	if isFailing {
+		s.startDrain()
+	}
+}
 
 func (r *Request) cancelLocked() {
 	r.isCanceled.Store(true)
@@ -180,6 +194,9 @@ func (r *Request) closeAndUnlock() {
 	if s.output.RemoveTransfer(&r.transfer); r.isAnswered && r.transfer.RemainingBytes > 0 && !r.isCanceled.Load() {
 		s.output.AddFrame(stream.Frame{Type: stream.TypeReset, ID: r.Frame.ID})
 	}
+	if r.IsSuccessful && r.StartedAt.After(s.succeededAt) {
+		s.succeededAt = r.StartedAt
+	}
 	delete(s.requests, r.Frame.ID)
 	s.unsentLeases = append(s.unsentLeases, r.lease)
 	s.returnedCredit++
@@ -190,7 +207,8 @@ func (r *Request) closeAndUnlock() {
 	r.windowLease.Release()
 	r.body.Reset()
 	buffer.Put(r.content)
-	r.Frame, r.session, r.content, r.waiter, r.windowBytes, r.isAnswered = stream.Frame{}, nil, nil, nil, 0, false
+	r.Frame, r.session, r.content, r.waiter, r.windowBytes = stream.Frame{}, nil, nil, nil, 0
+	r.IsSuccessful, r.isAnswered = false, false
 	r.isCanceled.Store(false)
 	requestPool.Put(r)
 }

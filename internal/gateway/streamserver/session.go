@@ -43,6 +43,8 @@ type session struct {
 	// Only the latest ping is answered, so that pings need no credit.
 	pongID  uint32
 	hasPong bool
+	// succeededAt is the start of the latest request that has succeeded, or else that of the stream.
+	succeededAt time.Time
 	// idleSince is set while a draining stream has no requests.
 	idleSince            time.Time
 	isDraining, isClosed bool
@@ -51,7 +53,7 @@ type session struct {
 func newSession(server *Server, connection *socket.PolledConn, shareID uint64) *session {
 	s := &session{
 		server: server, connection: connection, shareID: shareID, reader: connection.Task, split: connection.Split(),
-		requests: map[uint32]*Request{}, credit: requestCredit,
+		requests: map[uint32]*Request{}, credit: requestCredit, succeededAt: time.Now(),
 	}
 	s.output.AddCredit(0, requestCredit)
 	return s
