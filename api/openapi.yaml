@@ -18,6 +18,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/TenantID"
       - $ref: "#/components/parameters/ServerTiming"
+      - $ref: "#/components/parameters/Timeout"
       - name: key
         in: path
         required: true
@@ -123,6 +124,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/TenantID"
       - $ref: "#/components/parameters/ServerTiming"
+      - $ref: "#/components/parameters/Timeout"
       - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
     get:
       operationId: getValueByQuery
@@ -223,6 +225,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/TenantID"
       - $ref: "#/components/parameters/ServerTiming"
+      - $ref: "#/components/parameters/Timeout"
     delete:
       operationId: deletePrefix
       summary: Delete one page of the keys with a prefix
@@ -291,6 +294,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/TenantID"
       - $ref: "#/components/parameters/ServerTiming"
+      - $ref: "#/components/parameters/Timeout"
     post:
       operationId: sendBatch
       summary: Send up to 128 independent gets, heads, puts and deletes
@@ -332,6 +336,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/TenantID"
       - $ref: "#/components/parameters/ServerTiming"
+      - $ref: "#/components/parameters/Timeout"
     get:
       operationId: getUsage
       summary: Get the tenant's usage and limits
@@ -985,6 +990,11 @@ components:
       in: header
       description: With 1, the response has the milliseconds of each stage in Server-Timing.
       schema: {type: string}
+    Timeout:
+      name: X-Timeout-Ms
+      in: header
+      description: The milliseconds after which the gateway starts no more work for the request. Every route takes it.
+      schema: {type: integer, minimum: 0}
     Signature:
       name: signature
       in: query

@@ -109,6 +109,7 @@ Each file records one design decision: the problem, every option with its number
 ## Tenants and overload
 
 - [tenant-isolation](tenant-isolation.md): fair shares, and shedding load
+- [load-control](load-control.md): windows, the backlog, retries, and slow or stalled groups
 - [put-overload](put-overload.md): puts that exceed the storage nodes' bandwidth
 - [congested-leaders](congested-leaders.md): fewer rounds for a congested leader
 - [descriptor-limit](descriptor-limit.md): a gateway at its descriptor limit

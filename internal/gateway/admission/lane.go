@@ -36,7 +36,7 @@ type lane struct {
 	tenants   map[uint64]*tenantQueue // those with waiters, or with slots that a waiter was granted
 	turns     tenantHeap              // those with waiters
 	turnCount uint64
-	// weights has the cost of each tenant's last request, so that small requests pass a flood of large ones.
+	// weights has the cost of each tenant's last requests, so that small requests pass a flood of large ones.
 	// It only orders waiters, so tenants may share an entry.
 	weights [weightCount]atomic.Int32
 }

@@ -20,7 +20,8 @@ func (s *Slot) RecordService(latency time.Duration, byteCount int, endedAt time.
 	if s.lane == nil {
 		return
 	}
-	if stored, weight := s.lane.getWeight(s.tenantID), int32(byteCount/weightedBytesPerCost); stored.Load() != weight {
+	stored := s.lane.getWeight(s.tenantID)
+	if weight := max(int32(byteCount/weightedBytesPerCost), stored.Load()/2); stored.Load() != weight {
 		stored.Store(weight)
 	}
 	s.lane.addSample(latency, byteCount)
