@@ -19,14 +19,14 @@ get_progress() { "$new_binary" status | grep 'index migration'; }
 
 measure_requests() {
 	echo "== $1: $(get_progress); $(grep '^cpu ' /proc/stat)"
-	run_bench "$new_binary" --rate 4000 --duration 8s --warmup 2s --verify-keys 2000
+	run_bench "$new_binary" --rate 4000 --duration 8s --warmup 2s --verify-keys 2000 2>&1 | grep -E 'small |control|generator|wrong answers'
 }
 
 start_cluster "$old_binary" --index-groups 1 --domains 3 --control-nodes 3 --storage-nodes 3
 run_bench "$old_binary" --preload-only >/dev/null
 "$old_binary" cluster down
 start_cluster "$new_binary"
-for _ in 1 2; do measure_requests during; done
+for _ in 1 2 3; do measure_requests during; done
 python3 -c 'import json, sys; print(*(node["pid"] for node in json.load(sys.stdin)["nodes"] if node["role"] == "control"))' \
 	<"$CERTKV_CLUSTER_DIR/cluster.json" | xargs kill -KILL
 sleep 1
@@ -34,4 +34,3 @@ start_cluster "$new_binary"
 measure_requests "during, after the crash"
 while get_progress >/dev/null; do sleep 1; done
 for _ in 1 2 3; do measure_requests after; done
-run_bench "$new_binary" --rate 1000 --duration 1s --verify-keys 600000

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/platform/budget"
 )
 
 const (
@@ -75,6 +76,15 @@ func TestIdleGroupMigratesInPacedStepsAcrossRestarts(t *testing.T) {
 		require.Equal(t, references, h.listReferences(firstGroup).References)
 	}
 	checkDerivedState(t, h.replicas[firstGroup])
+}
+
+func TestMigrationFollowsTheBackgroundBudget(t *testing.T) {
+	h, _ := newHarnessBeforeMigration(t)
+	h.setFeatureLevel(release.FeatureLevel3)
+	h.advanceToNextStep()
+	h.loadBudget()
+	h.advanceToNextStep() // It was scheduled before the load.
+	require.Equal(t, time.Duration(float64(migrationInterval)/budget.MinShare), h.advanceToNextStep())
 }
 
 func TestMigrationStepKeepsWritesThatPrecedeItInTheLog(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
+	"github.com/corvane/certkv/internal/platform/budget"
 )
 
 const (
@@ -24,7 +25,7 @@ type migrator struct {
 	task         consensus.Task
 	isInFlight   atomic.Bool
 	stepKeyCount int
-	// interval starts when a step has been applied, so a busy group migrates more slowly.
+	// interval starts when a step has been applied. The node's budget lengthens it under load.
 	interval time.Duration
 }
 
@@ -52,7 +53,8 @@ func (m *migrator) estimateRemainingKeys(summary *state.Summary) uint64 {
 
 func (m *migrator) scheduleStep() {
 	if summary := m.group.machine.GetSummary(); summary.CanMigrate() || m.isLevelPending(&summary) {
-		m.task.Schedule(m.interval)
+		options := &m.group.service.options
+		m.task.Schedule(m.interval + options.Budget.ComputePause(budget.Normal, m.interval, options.Runtime.Now()))
 	}
 }
 

@@ -50,7 +50,7 @@ type Options struct {
 	IsHistoryVerified func() bool
 	// RecordCommit saves position outside the control nodes without blocking, and then calls done.
 	RecordCommit func(groupID uint32, position *wire.CommitPosition, done func())
-	// Budget learns the latency of lookups and commits, and slows sweeps and moves.
+	// Budget learns the latency of lookups and commits, and slows sweeps, moves and the migration.
 	Budget *budget.Budget
 	// ScanThrottle slows scans, and StandbyThrottle the warming of caches.
 	ScanThrottle, StandbyThrottle *pace.Throttle
