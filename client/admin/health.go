@@ -15,6 +15,9 @@ const (
 	HealthCritical = "critical"
 )
 
+// SlowVoterProblemPrefix starts the problem of a control node that hands over its leadership because it is slow.
+const SlowVoterProblemPrefix = "it is slow, so it gives up leadership: "
+
 const maxListedNodeNames = 6
 
 // Health is the result of Status.AssessHealth.
@@ -41,13 +44,21 @@ func (s *Status) ListProblems() []string { return s.AssessHealth().Reasons }
 
 // ListReportedProblems returns the Problems of the cluster and of each node.
 func (s *Status) ListReportedProblems() []string {
-	problems := slices.Clone(s.Problems)
+	critical, degraded := s.classifyReportedProblems()
+	return append(critical, degraded...)
+}
+
+// classifyReportedProblems counts a slow voter as degraded, because it still votes and other nodes lead.
+func (s *Status) classifyReportedProblems() (critical, degraded reasonList) {
+	critical = slices.Clone(s.Problems)
 	for _, node := range s.Nodes {
 		for _, problem := range node.Problems {
-			problems = append(problems, fmt.Sprintf("node %s: %s", node.Name, problem))
+			isSlowVoter := strings.HasPrefix(problem, SlowVoterProblemPrefix)
+			critical.addIf(!isSlowVoter, "node %s: %s", node.Name, problem)
+			degraded.addIf(isSlowVoter, "node %s: %s", node.Name, problem)
 		}
 	}
-	return problems
+	return critical, degraded
 }
 
 // IsKnown reports whether field, one of the Field constants, has a measured value.
@@ -80,7 +91,8 @@ func (s *Status) IsNodeDown(name string) bool {
 }
 
 func (s *Status) listCriticalReasons() reasonList {
-	reasons, unwritableCount := reasonList(s.ListReportedProblems()), s.PlacementGroups.Unwritable
+	reasons, _ := s.classifyReportedProblems()
+	unwritableCount := s.PlacementGroups.Unwritable
 	reasons.addIf(s.IsStale, "the root group has no leader, so repair and admin changes wait, and what nodes report is unknown")
 	var leaderlessIDs []uint32
 	remedy := "all of their voters are running, so if this persists, check the links between them, and whether their disks were restored or emptied"
@@ -103,7 +115,8 @@ func (s *Status) listCriticalReasons() reasonList {
 	return reasons
 }
 
-func (s *Status) listDegradedReasons() (reasons reasonList) {
+func (s *Status) listDegradedReasons() reasonList {
+	_, reasons := s.classifyReportedProblems()
 	for _, state := range []struct{ name, predicate string }{
 		{NodeDead, "dead"}, {NodeSuspect, "suspect (not answering)"}, {NodeRecovering, "recovering"}, {NodeDraining, "draining"},
 		{NodeUnknown, "in an unknown state"},

@@ -31,6 +31,7 @@ func TestEachConditionHasALevelAndAReason(t *testing.T) {
 		{HealthCritical, "unwritable", func(s *Status) { s.PlacementGroups.Unwritable = 1 }},
 		{HealthCritical, "replace the disk", func(s *Status) { s.Nodes[1].IsDiskFailed = true }},
 		{HealthCritical, "node s1: damaged", func(s *Status) { s.Nodes[1].Problems = []string{"damaged"} }},
+		{HealthDegraded, "node s1: it is slow", func(s *Status) { s.Nodes[1].Problems = []string{SlowVoterProblemPrefix + "its disk"} }},
 		{HealthDegraded, "node s1 is in an unknown state", func(s *Status) { s.Nodes[1].State = NodeUnknown }},
 		{HealthDegraded, "no confirmed copy", func(s *Status) { s.PlacementGroups.Unconfirmed = 1 }},
 		{HealthDegraded, "are degraded", func(s *Status) { s.PlacementGroups.Degraded = 1 }},

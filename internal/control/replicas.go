@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/routing"
@@ -55,7 +56,7 @@ func (s *replicaSet) run(ctx context.Context) {
 
 func (s *replicaSet) reportSlowness() {
 	if cause := s.node.host.GetSlownessCause(); cause != "" {
-		s.node.Router.Problems.Report(slowNodeProblemCode, "it is slow, so it gives up leadership: "+cause)
+		s.node.Router.Problems.Report(slowNodeProblemCode, api.SlowVoterProblemPrefix+cause)
 	} else {
 		s.node.Router.Problems.Clear(slowNodeProblemCode)
 	}
