@@ -13,7 +13,8 @@ import (
 var processID, processStartTime = rand.Uint64(), bootclock.Read()
 
 func getProcessTime() *wire.ProcessTime {
-	return &wire.ProcessTime{ProcessId: processID, UptimeMs: bootclock.GetElapsed(processStartTime).Milliseconds()}
+	uptime := bootclock.GetElapsed(processStartTime)
+	return &wire.ProcessTime{ProcessId: processID, UptimeMs: uptime.Milliseconds(), UnixMs: bootclock.Read().UnixMs}
 }
 
 // checkAdminDeadline refuses an attempt that its gateway has abandoned, because the names in it may since have

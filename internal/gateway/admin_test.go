@@ -48,3 +48,17 @@ func TestRestartedRootLeaderHidesNoPause(t *testing.T) {
 		}
 	}
 }
+
+func TestAdminChangeAfterARestartNeedsNoIndexGroup(t *testing.T) {
+	c := startFakeCluster(t, func(c *fakeCluster) {
+		c.IsLeaderless = true
+		c.OnAdmin = func(*wire.AdminRequest) (*wire.AdminResponse, error) {
+			return &wire.AdminResponse{Status: http.StatusOK}, nil
+		}
+	})
+	for restartCount := range uint64(2) {
+		c.RunLocked(func() { c.RestartCount = restartCount })
+		_, err := c.beginOperation(t).CallAdmin(&wire.AdminRequest{Method: http.MethodPost})
+		require.NoError(t, err, "restartCount=%d", restartCount)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // maxUndetectedPause is the slack that the limits on a request's age and on a revocation's delay leave.
@@ -15,8 +17,8 @@ type Source struct{ GroupID, NodeID uint32 }
 
 // PauseDetector finds the times for which this machine's monotonic clock stood still. The boot clock shows a suspension
 // at once. The pause of a virtual machine stops that clock too, and shows in the next reply of a Source, which has
-// advanced further than the monotonic clock since an earlier request. No wall clock is involved, so no step of one
-// looks like a pause. The zero value is ready, and safe for concurrent use.
+// advanced further than the monotonic clock since an earlier request. A wall clock can only exclude a pause, so no step of
+// one looks like a pause. The zero value is ready, and safe for concurrent use.
 type PauseDetector struct {
 	detectedAt  atomic.Pointer[time.Time] // of the last pause
 	newSourceAt atomic.Pointer[time.Time] // when the last reply arrived that had no baseline
@@ -30,18 +32,34 @@ type PauseDetector struct {
 	firstReplyAt time.Time
 }
 
-// baseline states that a Source showed at most elapsed at the instant sentAt, when missed had been detected.
-type baseline struct {
+// sourceTime is the content of a reply. A group has only elapsed, and a process of release 33871786 has no unixMs.
+type sourceTime struct {
 	processID uint64
 	elapsed   time.Duration
-	sentAt    time.Time
-	missed    time.Duration
-	// The replies of this process or group have been compared from coveredSince to sentAt.
+	unixMs    int64
+}
+
+// baseline states that a Source showed sourceTime between sentAt and receivedAt, when missed had been detected.
+type baseline struct {
+	sourceTime
+	sentAt, receivedAt time.Time
+	missed             time.Duration
+	// The replies of this Source have been compared from coveredSince to sentAt.
 	coveredSince time.Time
 }
 
-// RecordReply takes the elapsed time in the reply to a request from sentAt. processID is 0 for a group.
+// RecordReply takes the elapsed time of a group, in the reply to a request from sentAt.
 func (d *PauseDetector) RecordReply(source Source, processID uint64, elapsed time.Duration, sentAt time.Time, local Local) {
+	d.recordTime(source, sourceTime{processID: processID, elapsed: elapsed}, sentAt, local)
+}
+
+// RecordUptime takes the reply of a control node to a request from sentAt.
+func (d *PauseDetector) RecordUptime(nodeID uint32, reply *wire.ProcessTime, sentAt time.Time, local Local) {
+	uptime := time.Duration(reply.GetUptimeMs()) * time.Millisecond
+	d.recordTime(Source{NodeID: nodeID}, sourceTime{reply.GetProcessId(), uptime, reply.GetUnixMs()}, sentAt, local)
+}
+
+func (d *PauseDetector) recordTime(source Source, reply sourceTime, sentAt time.Time, local Local) {
 	d.recordSuspension(local)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -49,18 +67,24 @@ func (d *PauseDetector) RecordReply(source Source, processID uint64, elapsed tim
 		d.baselines, d.firstReplyAt = map[Source]baseline{}, local.Now
 	}
 	previous, ok := d.baselines[source]
-	if ok && previous.processID == processID {
-		age := local.Now.Sub(previous.sentAt) + d.missed - previous.missed
-		if excess := elapsed - previous.elapsed - age; excess > maxUndetectedPause+age/driftPeriodMs {
+	missed := d.missed - previous.missed
+	minAge, maxAge := sentAt.Sub(previous.receivedAt)+missed, local.Now.Sub(previous.sentAt)+missed
+	tolerance := maxUndetectedPause + maxAge/driftPeriodMs
+	wallAdvanceMs := reply.unixMs - previous.unixMs
+	switch {
+	case ok && previous.processID == reply.processID:
+		if excess := reply.elapsed - previous.elapsed - maxAge; excess > tolerance {
 			d.recordPause(excess, local.Now)
 		}
-	} else {
+	case previous.unixMs != 0 && wallAdvanceMs >= (minAge-tolerance).Milliseconds() && wallAdvanceMs <= (maxAge+tolerance).Milliseconds():
+		// The node has restarted, and its wall clock has advanced like the local monotonic clock.
+	default:
 		previous = baseline{coveredSince: local.Now}
 		advanceTime(&d.newSourceAt, local.Now)
 	}
 	// A reply that was on its way during a pause would be taken for evidence of another one.
 	if !d.WasDetectedSince(sentAt) && !sentAt.Before(previous.sentAt) {
-		d.baselines[source] = baseline{processID, elapsed, sentAt, d.missed, previous.coveredSince}
+		d.baselines[source] = baseline{reply, sentAt, local.Now, d.missed, previous.coveredSince}
 	}
 }
 

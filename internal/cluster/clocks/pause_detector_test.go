@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 // pausedMachine has a monotonic clock that shows age, and has stood still for missed.
@@ -81,5 +83,31 @@ func TestFirstReplyOfASourceIsNotConclusive(t *testing.T) {
 		require.True(t, m.IsConclusiveSince(m.readLocal().Now))
 		require.Equal(t, pause > 0, m.callSource(2, 0))
 		require.Equal(t, pause == 0, m.IsConclusiveSince(arrivedAt) && !m.WasDetectedSince(arrivedAt))
+	}
+}
+
+func TestWallClockOfARestartedNodeCanOnlyExcludeAPause(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		pause, wallStep time.Duration
+		isConclusive    bool
+	}{
+		{name: "restart", isConclusive: true},
+		{name: "pause", pause: 3 * time.Second},
+		{name: "step forward", wallStep: time.Hour},
+		{name: "pause and larger step back", pause: time.Minute, wallStep: -time.Hour},
+	} {
+		m := &pausedMachine{}
+		recordUptime := func(processID uint64, wallStep time.Duration) {
+			reply := &wire.ProcessTime{ProcessId: processID, UnixMs: startTime.Add(m.age + m.missed + wallStep).UnixMilli()}
+			m.RecordUptime(1, reply, m.readLocal().Now, m.readLocal())
+		}
+		recordUptime(1, 0)
+		m.age += time.Minute
+		arrivedAt := m.readLocal().Now
+		m.age, m.missed = m.age+time.Second, test.pause
+		recordUptime(2, test.wallStep)
+		require.Equal(t, test.isConclusive, m.IsConclusiveSince(arrivedAt), test.name)
+		require.False(t, m.WasDetectedSince(startTime), test.name)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/bootclock"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
@@ -60,7 +61,7 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 		ProcessId: response.Time.GetProcessId(), UptimeMs: response.Time.GetUptimeMs() + time.Until(deadline).Milliseconds(),
 	}
 	if c.CheckChange != nil {
-		c.router.recordUptime(target.NodeID, response.Time, sentAt)
+		c.router.Pauses.RecordUptime(target.NodeID, response.Time, sentAt, bootclock.Read())
 		if err := c.CheckChange(); err != nil {
 			return nil, rpc.Errorf(rpc.CodeUnavailable, "the change was not sent: %v", err)
 		}

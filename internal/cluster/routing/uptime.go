@@ -31,13 +31,8 @@ func (r *Router) SampleUptimes() {
 		target, request := current.GetTarget(clustermap.GetReplicaNodeID(replicaID)), &wire.AdminRequest{IsTimeRequest: true}
 		wire.CallAdmin.Start(r.Client, target, request, nil, uptimeTimeout, func(response *wire.AdminResponse, err error) {
 			if err == nil {
-				r.recordUptime(target.NodeID, response.Time, sentAt)
+				r.Pauses.RecordUptime(target.NodeID, response.Time, sentAt, bootclock.Read())
 			}
 		})
 	}
-}
-
-func (r *Router) recordUptime(nodeID uint32, uptime *wire.ProcessTime, sentAt time.Time) {
-	elapsed := time.Duration(uptime.GetUptimeMs()) * time.Millisecond
-	r.Pauses.RecordReply(clocks.Source{NodeID: nodeID}, uptime.GetProcessId(), elapsed, sentAt, bootclock.Read())
 }

@@ -1159,8 +1159,10 @@ func (x *AdminRequest) GetIsRestart() bool {
 type ProcessTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each start.
-	ProcessId     uint64 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	UptimeMs      int64  `protobuf:"varint,2,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	ProcessId uint64 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	UptimeMs  int64  `protobuf:"varint,2,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// The wall clock, which relates the uptimes of a node's successive processes. It is 0 in a deadline.
+	UnixMs        int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,6 +1207,13 @@ func (x *ProcessTime) GetProcessId() uint64 {
 func (x *ProcessTime) GetUptimeMs() int64 {
 	if x != nil {
 		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *ProcessTime) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
 	}
 	return 0
 }
@@ -1452,11 +1461,12 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\bdeadline\x18\x06 \x01(\v2\x13.certkv.ProcessTimeR\bdeadline\x12&\n" +
 	"\x0fis_time_request\x18\a \x01(\bR\risTimeRequest\x12\x1d\n" +
 	"\n" +
-	"is_restart\x18- \x01(\bR\tisRestart\"I\n" +
+	"is_restart\x18- \x01(\bR\tisRestart\"b\n" +
 	"\vProcessTime\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1b\n" +
-	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\"\x8d\x01\n" +
+	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\x8d\x01\n" +
 	"\rAdminResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12'\n" +

@@ -53,6 +53,8 @@ type Cluster struct {
 	GatewayPause time.Duration
 	// RestartCount distinguishes the processes of the control nodes.
 	RestartCount uint64
+	// IsLeaderless fails the commits and time queries of the index group.
+	IsLeaderless bool
 	OnLookup     func(nodeID uint32, request *wire.LookupRequest) (*wire.Head, error)
 	OnWrite      func(write *wire.Write) (wire.WriteStatus, error)
 	OnUsage      func() (valueBytes uint64, err error)
@@ -181,7 +183,7 @@ func (c *Cluster) serveCommit(nodeID uint32, request *wire.CommitRequest, reply 
 	if request.GatewayClock != nil {
 		c.ClockReportCounts[nodeID]++
 	}
-	if nodeID != ControlIDs[0] {
+	if c.IsLeaderless || nodeID != ControlIDs[0] {
 		reply(nil, rpc.NewNotLeaderError(GroupID, ControlIDs[0]))
 		return
 	}
@@ -218,7 +220,8 @@ func (c *Cluster) registerAdmin(server *rpc.Server) {
 		c.Mutex.Lock()
 		defer c.Mutex.Unlock()
 		if request.IsTimeRequest {
-			return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: c.RestartCount, UptimeMs: c.getElapsedMs()}}, nil
+			nowMs := c.getElapsedMs()
+			return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: c.RestartCount, UptimeMs: nowMs, UnixMs: nowMs}}, nil
 		}
 		return c.OnAdmin(request)
 	})
