@@ -6,6 +6,7 @@ as a difference from its first reading, so advancing that reading stops this clo
 """
 import contextlib
 import functools
+import http.client
 import os
 import platform
 import signal
@@ -85,3 +86,11 @@ def pause_machines(cluster, names, seconds, kind):
         time.sleep(max(0, resume_time - time.monotonic()))
         for name in names:
             cluster.signal_node(name, signal.SIGCONT)
+
+
+def read_status(connection):
+    """Closes a connection of open_raw_request, whose request waited through a pause."""
+    with connection:
+        response = http.client.HTTPResponse(connection)
+        response.begin()
+        return response.status

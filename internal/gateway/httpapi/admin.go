@@ -61,7 +61,7 @@ func (s *server) serveAdmin(exchange *httpserver.Exchange, operation *gateway.Op
 	case "/v1/admin/locate":
 		return serveLocate(exchange, operation)
 	case scrapeTargetsPath:
-		return s.serveScrapeTargets(exchange)
+		return s.serveScrapeTargets(exchange, operation)
 	}
 	if _, err := getForwardedInput(string(exchange.Method()), string(path)).CheckRequest(exchange); err != nil {
 		return err
@@ -144,6 +144,9 @@ func (s *server) serveDiagnostics(exchange *httpserver.Exchange, operation *gate
 	defer cancel()
 	response, err := s.gateway.GetNodeDiagnostics(callCtx, query.Get("node"), string(exchange.RequestURI()))
 	if err != nil {
+		return err
+	}
+	if err := operation.CheckRevocation(httpio.GetBearerToken(exchange)); err != nil {
 		return err
 	}
 	exchange.SetStatusCode(int(response.Status))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 )
@@ -23,7 +24,7 @@ type targetGroup struct {
 
 // serveScrapeTargets lists every control and storage node as /metrics?node=NAME at the address that the
 // caller used. It reads the gateway's own map, so that discovery works while the root group has no leader.
-func (s *server) serveScrapeTargets(exchange *httpserver.Exchange) error {
+func (s *server) serveScrapeTargets(exchange *httpserver.Exchange, operation *gateway.Operation) error {
 	if _, err := plainGetRoute.CheckRequest(exchange); err != nil {
 		return err
 	}
@@ -37,5 +38,8 @@ func (s *server) serveScrapeTargets(exchange *httpserver.Exchange) error {
 		}
 	}
 	slices.SortFunc(groups, func(a, b targetGroup) int { return cmp.Compare(a.Labels["instance"], b.Labels["instance"]) })
+	if err := operation.CheckRevocation(httpio.GetBearerToken(exchange)); err != nil {
+		return err
+	}
 	return httpio.WriteJSON(exchange, http.StatusOK, groups)
 }

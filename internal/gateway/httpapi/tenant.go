@@ -137,6 +137,9 @@ func serveUsage(exchange *httpserver.Exchange, operation *gateway.Operation, ten
 	if err != nil {
 		return err
 	}
+	if err := operation.CheckRevocation(httpio.GetBearerToken(exchange)); err != nil {
+		return err
+	}
 	return httpio.WriteJSON(exchange, http.StatusOK, map[string]uint64{
 		"key_count": keyCount, "value_bytes": valueBytes, "quota_bytes": tenant.QuotaBytes, "requests_per_second": uint64(tenant.RequestsPerSecond),
 	})

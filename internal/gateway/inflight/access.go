@@ -67,6 +67,12 @@ func (r *Request) AuthenticateOperator(token []byte) (clustermap.Grant, error) {
 	return r.admitter.Directory.AuthenticateOperator(r.Task, token, r.StartedAt, r.Deadline)
 }
 
+// CheckRevocation replaces CheckPause for an answer that needs no reply with a group's time, such as usage or metrics.
+// It costs a round trip, and follows the read of the answer.
+func (r *Request) CheckRevocation(token []byte) error {
+	return r.admitter.Directory.CheckRevocation(r.Task, token)
+}
+
 // CanDelegateAuthentication is that of tenants.Directory.
 func (r *Request) CanDelegateAuthentication(token []byte) bool {
 	return r.admitter.Directory.CanDelegateAuthentication(token, r.StartedAt)

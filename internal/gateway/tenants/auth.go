@@ -8,6 +8,10 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
+const revocationCheckTimeout = time.Second
+
+var errTokenInvalid = apierror.Errorf(apierror.KindUnauthenticated, "token_invalid", "the token in the Authorization header is not valid")
+
 // Authenticate returns what token permits. It answers 401 only if the root group confirms that the token
 // is unknown, so a new token works at once.
 func (d *Directory) Authenticate(task *eventloop.Task, token []byte, now, deadline time.Time) (clustermap.Grant, error) {
@@ -31,7 +35,21 @@ func (d *Directory) Authenticate(task *eventloop.Task, token []byte, now, deadli
 	if grant, ok := d.tenants.FindGrant(hash); ok {
 		return grant, nil
 	}
-	return clustermap.Grant{}, apierror.Errorf(apierror.KindUnauthenticated, "token_invalid", "the token in the Authorization header is not valid")
+	return clustermap.Grant{}, errTokenInvalid
+}
+
+// CheckRevocation refuses a token whose revocation was acknowledged before the call. Unlike Authenticate, it trusts no
+// earlier confirmation, which a pause of the machine may have aged unnoticed. If too few control nodes answer, it
+// decides from the copy, so that a gateway in an outage still serves its metrics.
+func (d *Directory) CheckRevocation(task *eventloop.Task, token []byte) error {
+	now := time.Now()
+	if isInOutage := !d.isConfirmed(now) && d.isRecent(&d.failedAt, maxFailureAge, now); !isInOutage {
+		_ = d.surveyNodes(task, now.Add(revocationCheckTimeout)) // Its only error is the timeout.
+	}
+	if _, ok := d.tenants.FindGrant(clustermap.HashToken(token)); !ok {
+		return errTokenInvalid
+	}
+	return nil
 }
 
 // AuthenticateOperator is Authenticate for routes that expose no keys. Any control node may vouch for the

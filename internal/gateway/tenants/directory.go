@@ -22,6 +22,8 @@ const (
 	confirmationTimeout  = 2 * time.Second
 	// A survey that has not finished after this long is joined by a read from the root group.
 	rootReadDelay = 100 * time.Millisecond
+	// maxFailureAge covers the time from the start of one failed confirmation to the end of the next.
+	maxFailureAge = 2*confirmationTimeout + confirmationInterval
 	// maxControlSilence is how long a gateway may miss a revocation that was committed but not acknowledged.
 	maxControlSilence = 60 * time.Second
 
@@ -43,6 +45,7 @@ type Directory struct {
 
 	refreshTenants sharedRead // of readFromRoot
 	confirmNames   sharedRead // of readDeletions
+	surveyNodes    sharedRead // of confirmVersion
 
 	confirmedAt       latestTime // tenants has every revocation that was acknowledged before then
 	majorityContactAt latestTime // the root group, or at least half of the index groups, answered
@@ -87,6 +90,10 @@ func Start(base *node.Base) *Directory {
 	})
 	d.refreshTenants = startSharedReads(base, refreshPause, d.readFromRoot)
 	d.confirmNames = startSharedReads(base, namePause, d.readDeletions)
+	d.surveyNodes = startSharedReads(base, surveyPause, func(ctx context.Context) error {
+		d.confirmVersion(ctx, time.Now())
+		return nil
+	})
 	return d
 }
 
@@ -167,7 +174,7 @@ func (d *Directory) isConfirmed(now time.Time) bool {
 // waitForConfirmation returns nil once the directory is current enough for a request that arrived at now.
 // It waits only if no attempt has just failed, as after a start or a pause of this process.
 func (d *Directory) waitForConfirmation(task *eventloop.Task, now time.Time) error {
-	const pollInterval, maxFailureAge = 5 * time.Millisecond, 2*confirmationTimeout + confirmationInterval
+	const pollInterval = 5 * time.Millisecond
 	for !d.isConfirmed(now) {
 		if d.failedAt.isWithin(maxFailureAge, now) || time.Since(now) > confirmationTimeout+confirmationInterval {
 			return errUnconfirmed

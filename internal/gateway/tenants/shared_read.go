@@ -16,6 +16,7 @@ import (
 const (
 	refreshPause = 10 * time.Millisecond
 	namePause    = time.Millisecond
+	surveyPause  = 50 * time.Millisecond
 )
 
 // sharedRead waits for a read that starts after the call. Concurrent callers share one.

@@ -5,22 +5,14 @@ at once, 3 s late, or never. During a last pause, the control nodes restart in t
 
 Fails if the old put or the old deletion takes effect, if the revoked token reads, or if the gateway does not recover.
 """
-import http.client
 import signal
 import time
 
 from cluster import Client, Cluster, assert_behavior, require_setup, run_scenario, wait_until
-from stopped_clocks import PAUSE_OF_ALL_CLOCKS, PAUSE_WITH_WALL_STEP, SUSPENSION, pause_machines, set_clocks_back
+from stopped_clocks import PAUSE_OF_ALL_CLOCKS, PAUSE_WITH_WALL_STEP, SUSPENSION, pause_machines, read_status, set_clocks_back
 
 PAUSE_SECONDS = 20
 TOKENS_PATH = "/v1/admin/tenants/default/tokens"
-
-
-def read_status(connection):
-    with connection:
-        response = http.client.HTTPResponse(connection)
-        response.begin()
-        return response.status
 
 
 def list_faults(cluster, kind, is_wall_clock_corrected, tenant_name):
