@@ -131,7 +131,12 @@ func TestCopyIgnoresTheTypeOfItsEmptyForm(t *testing.T) {
 		n.callNative(t, 200, "PATCH", "/source?ttl=3600", "", "Content-Type", libraryType)
 	}
 	require.Equal(t, "text/html", getCopiedType("Content-Type", "text/html"))
-	require.Equal(t, formType, getCopiedType("Content-Type", formType, "Idempotency-Key", "a", "X-Write-Deadline", source.header.Get("X-Write-Deadline")))
+	deadline := source.header.Get("X-Write-Deadline")
+	require.Equal(t, formType, getCopiedType("Content-Type", formType, "Idempotency-Key", "a", "X-Write-Deadline", deadline))
+	require.Equal(t, "image/png", getCopiedType("Content-Type", formType, "Idempotency-Key", "b", "X-Write-Deadline", deadline, "User-Agent", "curl/8.5.0"))
+
+	// Release 33871786 stores the form type, like the call with key "a". A retry that ignores it has the same fingerprint.
+	n.callNative(t, 200, "POST", "/copy?from_key=source", "", "Content-Type", formType, "Idempotency-Key", "a")
 }
 
 func TestWorkersKVAcceptsFloatingPointParameters(t *testing.T) {

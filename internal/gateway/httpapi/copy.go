@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"mime"
 	"net/http"
@@ -29,19 +30,18 @@ func serveWriteWithoutValue(exchange *httpserver.Exchange, operation *gateway.Op
 	if err := cmp.Or(attributesErr, err); err != nil {
 		return err
 	}
-	var source writepath.CopySource
+	var result *wire.WriteResult
 	if exchange.IsPost() {
+		var source writepath.CopySource
 		if source, err = parseCopySource(query); err != nil {
 			return err
 		}
-	}
-	if attributes.ContentType, err = selectContentType(exchange, attributes.ContentType); err != nil {
-		return err
-	}
-	var result *wire.WriteResult
-	if exchange.IsPost() {
+		source.IgnoresRequestType = isFormType(attributes.ContentType) && mayAddFormType(exchange)
 		result, err = writer.Copy(key, source, attributes, options)
 	} else {
+		if err := checkRenewalType(attributes.ContentType); err != nil {
+			return err
+		}
 		result, err = writer.UpdateExpiry(key, attributes, options)
 	}
 	if err != nil {
@@ -65,19 +65,26 @@ func checkPostIsCopy(exchange *httpserver.Exchange) error {
 	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
 }
 
-// selectContentType drops a type that an HTTP library has added for the empty body, as curl -d does for a form.
+func isFormType(contentType string) bool {
+	mediaType, _, _ := mime.ParseMediaType(contentType)
+	return mediaType == "application/x-www-form-urlencoded"
+}
+
+// mayAddFormType reports whether the sender may have added a form's type for the empty body, as curl -d does.
 // The client libraries add none, and always send a deadline.
-func selectContentType(exchange *httpserver.Exchange, contentType string) (string, error) {
+func mayAddFormType(exchange *httpserver.Exchange) bool {
+	header := &exchange.Request.Header
+	return len(header.Peek(httpio.DeadlineHeader)) == 0 || bytes.HasPrefix(header.Peek("User-Agent"), []byte("curl/"))
+}
+
+// checkRenewalType accepts only the types that HTTP libraries add for an empty body.
+func checkRenewalType(contentType string) error {
 	const fetchDefaultType = "text/plain;charset=UTF-8"
 	mediaType, _, _ := mime.ParseMediaType(contentType)
-	isForm := mediaType == "application/x-www-form-urlencoded"
-	switch {
-	case exchange.IsPost() && (!isForm || len(exchange.Request.Header.Peek(httpio.DeadlineHeader)) > 0):
-		return contentType, nil
-	case contentType == "" || isForm || mediaType == httpio.JSONContentType || contentType == fetchDefaultType:
-		return "", nil
+	if contentType == "" || isFormType(contentType) || mediaType == httpio.JSONContentType || contentType == fetchDefaultType {
+		return nil
 	}
-	return "", apierror.Invalidf("header_unsupported", "Content-Type is %.100q, but a renewal changes only the expiry", contentType)
+	return apierror.Invalidf("header_unsupported", "Content-Type is %.100q, but a renewal changes only the expiry", contentType)
 }
 
 func parseCopySource(query url.Values) (source writepath.CopySource, err error) {

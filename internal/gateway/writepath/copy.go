@@ -22,6 +22,8 @@ import (
 type CopySource struct {
 	Key  []byte
 	Hash body.Hash
+	// IgnoresRequestType keeps the request's content type only in the fingerprint, which every release derives alike.
+	IgnoresRequestType bool
 }
 
 // Copy puts a value that the tenant stores, usually without moving its bytes. It gets new receipts, because the nodes
@@ -87,6 +89,9 @@ func (w *Writer) prepareCopy(pending *pendingWrite, key []byte, source CopySourc
 	put.Body.Hash, put.Body.Size = upload.Hash[:], head.Size
 	if bytes.Equal(source.Key, key) { // It would otherwise undo a write that commits after findSource.
 		pending.mutation.Condition = restrictToVersion(pending.mutation.Condition, head.Version)
+	}
+	if source.IgnoresRequestType {
+		put.ContentType = ""
 	}
 	isMetadataOmitted := removeNullMetadata(put)
 	if source.Key != nil {
