@@ -48,9 +48,9 @@ type baseline struct {
 	coveredSince time.Time
 }
 
-// RecordReply takes the elapsed time of a group, in the reply to a request from sentAt.
-func (d *PauseDetector) RecordReply(source Source, processID uint64, elapsed time.Duration, sentAt time.Time, local Local) {
-	d.recordTime(source, sourceTime{processID: processID, elapsed: elapsed}, sentAt, local)
+// RecordGroupTime takes the elapsed time of a group, in the reply to a request from sentAt.
+func (d *PauseDetector) RecordGroupTime(groupID uint32, elapsed time.Duration, sentAt time.Time, local Local) {
+	d.recordTime(Source{GroupID: groupID}, sourceTime{elapsed: elapsed}, sentAt, local)
 }
 
 // RecordUptime takes the reply of a control node to a request from sentAt.

@@ -24,7 +24,7 @@ func (m *pausedMachine) callSource(groupID uint32, delay time.Duration) bool {
 	m.age += time.Millisecond
 	sentAt, elapsed := m.readLocal().Now, m.age+m.missed
 	m.age += delay
-	m.RecordReply(Source{GroupID: groupID}, 0, elapsed, sentAt, m.readLocal())
+	m.RecordGroupTime(groupID, elapsed, sentAt, m.readLocal())
 	return m.HasPausedSince(sentAt, m.readLocal())
 }
 
@@ -54,7 +54,10 @@ func TestDelaysDriftAndRestartsAreNoPause(t *testing.T) {
 	require.False(t, m.callSource(2, 0))
 	m.missed -= time.Minute // The group had no leader.
 	require.False(t, m.callSource(2, 0))
-	m.RecordReply(Source{GroupID: 2}, 1, 24*time.Hour, m.readLocal().Now, m.readLocal())
+	for processID, uptime := range []time.Duration{0, 24 * time.Hour} {
+		reply := &wire.ProcessTime{ProcessId: uint64(processID), UptimeMs: uptime.Milliseconds()}
+		m.RecordUptime(1, reply, m.readLocal().Now, m.readLocal())
+	}
 	require.False(t, m.WasDetectedSince(startTime))
 }
 
@@ -64,7 +67,7 @@ func TestReplyThatWaitedThroughAPauseShowsNoSecondOne(t *testing.T) {
 	sentAt, elapsed := m.readLocal().Now, m.age
 	m.missed += time.Minute
 	require.True(t, m.callSource(2, 0))
-	m.RecordReply(Source{GroupID: 3}, 0, elapsed, sentAt, m.readLocal())
+	m.RecordGroupTime(3, elapsed, sentAt, m.readLocal())
 	require.False(t, m.callSource(3, 0))
 }
 

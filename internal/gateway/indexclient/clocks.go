@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -24,7 +23,7 @@ const (
 // detectPause takes the elapsed time, or 0, in the reply to a request from sentAt.
 func (c *Client) detectPause(groupID uint32, elapsedMs int64, sentAt time.Time) {
 	if elapsedMs > 0 {
-		c.Router.Pauses.RecordReply(clocks.Source{GroupID: groupID}, 0, time.Duration(elapsedMs)*time.Millisecond, sentAt, bootclock.Read())
+		c.Router.Pauses.RecordGroupTime(groupID, time.Duration(elapsedMs)*time.Millisecond, sentAt, bootclock.Read())
 	}
 }
 
