@@ -34,6 +34,19 @@ Both pass now. No real machine was suspended or paused.
 - A source's first reply has nothing to be compared with. The first version took that for "no pause", and only asked the root group's other replicas before an admin change.
   An independent test broke it twice: with a rolling restart of the control nodes during the pause (2 of 2 runs), and with a move to a new group (1 of 3).
   A request now waits until a source that was known at its arrival has answered after that first reply. Refusing it instead would fail requests at every restart of a control node.
+- That wait had no end after a restart of all control nodes while no index group served, which is when recovery commands are sent: the first admin change got 503 after 9 s, if it arrived before the gateway's next sample of the uptimes.
+  Sampling more often would only have narrowed that window. A reply now carries the process's wall clock, which joins its uptime to its predecessor's if it has advanced like the gateway's monotonic clock.
+  Taking a larger advance for a pause would also catch `paused_gateway_misses_control_outage` for admin changes, but one node that restarts with a wrong clock would then fail every open request. So it only leaves the question open.
+- Usage, metrics and scrape targets need no reply with a time, and a revoked token got all three after a pause of 8 s (`paused_gateway_shows_metrics_to_revoked_token`). They now repeat the survey that confirms the tokens.
+  A read from the root group would have left the gap open while that group has no leader, and a sample of the uptimes after a restart of the control nodes. Each of these requests costs a round trip more, which concurrent ones share.
+
+## Gaps that stay
+
+| script | fix that was considered, and not built | why not |
+|---|---|---|
+| `paused_control_nodes_serve_expired_key` | Each lookup carries the gateway's wall clock. | Every batch of lookups would take the lock of the node's samples, and one wrong gateway could start outages between its regular samples. |
+| | The gateway repeats a lookup after a clock sample, if the group's elapsed time has fallen behind. | Every election looks the same, so it changes the path of all gets around a failover. |
+| `paused_gateway_misses_control_outage` | A write waits for an uptime after each election. | It costs a round trip, and a restarted process has only its wall clock to show the pause. |
 
 ## Every use of elapsed time
 
