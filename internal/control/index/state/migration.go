@@ -14,10 +14,13 @@ const maxMigrationScanCount = 4096
 
 // startMigration runs when the group reaches feature level 3, from which on every new head is compact.
 func (m *Machine) startMigration() {
-	if m.next.lastVersion != 0 || m.next.Ownership.Move != nil { // Otherwise the group has never had a head.
+	if m.next.mayHaveHeads() {
 		m.next.Ownership.Migration = &wire.Migration{}
 	}
 }
+
+// mayHaveHeads stays true once a group has written or imported a head.
+func (s *Summary) mayHaveHeads() bool { return s.lastVersion != 0 || s.Ownership.Move != nil }
 
 // CanMigrate reports whether a step of the migration would take effect.
 func (s *Summary) CanMigrate() bool {

@@ -42,9 +42,16 @@ func TestSalvageMigratesExactlyTheKnownHeads(t *testing.T) {
 	}
 }
 
-func TestSalvageWithoutCountersDoesNotKnowTheOwnershipAfterANewFeatureLevel(t *testing.T) {
-	f := newReplayFixture(t)
-	f.isComplete = false
-	f.applyEntry(&wire.IndexEntry{FeatureLevel: release.FeatureLevel3})
-	require.True(t, f.unknown.Contains([]byte{store.OwnershipPrefix}))
+func TestSalvageWithoutCountersKnowsTheOwnershipAfterANewFeatureLevelIfTheGroupHadHeads(t *testing.T) {
+	for _, hadHeads := range []bool{false, true} {
+		f := newReplayFixture(t)
+		if hadHeads {
+			f.applyPut(1, wire.AppendIndexKey(nil, 1, []byte("key")), body.Hash{1})
+		}
+		f.isComplete = false
+		f.applyEntry(&wire.IndexEntry{FeatureLevel: release.FeatureLevel3})
+		require.Equal(t, !hadHeads, f.unknown.Contains([]byte{store.OwnershipPrefix}))
+		require.NoError(t, f.Restore(f.next.store))
+		require.Equal(t, hadHeads, f.next.HasFeatureLevel(release.FeatureLevel3) && f.next.CanMigrate())
+	}
 }

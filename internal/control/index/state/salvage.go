@@ -104,12 +104,13 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 	for _, key := range slices.DeleteFunc(keys, func(key []byte) bool { return key == nil }) {
 		s.invalidateHead(key)
 	}
-	mayCancelMove, raisesLevel := IsServingExports(s.next.Ownership.Move), !s.next.HasFeatureLevel(entry.FeatureLevel)
-	if entry.MoveStep != nil || len(entry.InitialSpans) > 0 || entry.Repair != nil || entry.IsSuspension || mayCancelMove || raisesLevel {
+	mayCancelMove := IsServingExports(s.next.Ownership.Move)
+	mayStartMigration := !s.next.HasFeatureLevel(entry.FeatureLevel) && !s.next.mayHaveHeads() // The counters may be outdated.
+	if entry.MoveStep != nil || len(entry.InitialSpans) > 0 || entry.Repair != nil || entry.IsSuspension || mayCancelMove || mayStartMigration {
 		s.unknown.AddKey([]byte{store.OwnershipPrefix})
 	}
-	if entry.MigrationStep != nil {
-		return s.replayMigrationStep(batch, entry.MigrationStep, commitBatch)
+	if entry.MigrationStep != nil || !s.next.HasFeatureLevel(entry.FeatureLevel) {
+		return s.replayUpgrade(batch, entry.IndexEntry, commitBatch)
 	}
 	return nil
 }
@@ -118,13 +119,15 @@ func (s *Salvager) isHeadUnknown(key []byte) bool {
 	return s.unknown.Contains(store.AppendHeadKey(nil, key))
 }
 
-// replayMigrationStep needs no counters, so it keeps the known records equal to those of the stores at later log indexes.
-// Without the ownership it assumes that the step took effect, since a leader proposes none during a move.
-func (s *Salvager) replayMigrationStep(batch *pebble.Batch, step *wire.MigrationStep, commitBatch func() error) (err error) {
-	if s.batch = batch; s.unknown.Contains([]byte{store.OwnershipPrefix}) {
-		err = s.rewriteHeads(step.Keys)
-	} else {
-		err = s.applyMigrationStep(step)
+// replayUpgrade applies a new feature level and a migration step, which need no counters. That keeps the known records
+// equal to those of the stores at later log indexes. Without the ownership it assumes that a step took effect, since a
+// leader proposes none during a move.
+func (s *Salvager) replayUpgrade(batch *pebble.Batch, entry *wire.IndexEntry, commitBatch func() error) (err error) {
+	s.batch = batch
+	if s.unknown.Contains([]byte{store.OwnershipPrefix}) {
+		err = s.rewriteHeads(entry.MigrationStep.GetKeys())
+	} else if err = s.raiseFeatureLevel(entry.FeatureLevel); err == nil && entry.MigrationStep != nil {
+		err = s.applyMigrationStep(entry.MigrationStep)
 	}
 	if err != nil {
 		return err
