@@ -16,7 +16,7 @@ const (
 	passWorkerCount = 3
 
 	compactionBytesPerSecond = 256 << 20
-	// relocationCostBytes is charged for the CPU time of each body, unless less than urgentFreeFraction of the disk is free.
+	// relocationCostBytes is charged for the CPU time of each body, unless less than urgentFreeFraction of the node's space is free.
 	relocationCostBytes  = 4 << 10
 	urgentFreeFraction   = 0.2
 	compactionRetryDelay = 10 * time.Second
@@ -92,17 +92,13 @@ func newMaintenanceSchedule(now time.Time) *maintenanceSchedule {
 	return &maintenanceSchedule{lastCompactTime: now}
 }
 
-func hasLessFreeSpace(stats *segment.Stats, fraction float64) bool {
-	return float64(stats.FreeBytes) < fraction*float64(stats.CapacityBytes)
-}
-
 // isCompactionDue takes the number of bodies deleted since the node started.
 func (m *maintenanceSchedule) isCompactionDue(stats *segment.Stats, deletedCount int64, now time.Time) bool {
 	if deletedCount != m.deletedCount {
 		m.deletedCount, m.lastDeletionTime = deletedCount, now
 	}
 	isDue := stats.ReclaimableBytes > 0 && (now.Sub(m.lastDeletionTime) >= routing.HeartbeatInterval ||
-		now.Sub(m.lastCompactTime) >= maxCompactionDelay || hasLessFreeSpace(stats, minFreeFraction))
+		now.Sub(m.lastCompactTime) >= maxCompactionDelay || float64(stats.FreeBytes) < minFreeFraction*float64(stats.CapacityBytes))
 	if isDue || stats.ReclaimableBytes == 0 {
 		m.lastCompactTime = now
 	}
@@ -121,7 +117,7 @@ func (p *process) scheduleMaintenance(schedule *maintenanceSchedule, stats *segm
 func (p *process) compactSegments(ctx context.Context) {
 	limiter := budget.Limiter{Budget: p.budget, Clock: pace.SystemRuntime{}, GetBytesPerSecond: func() float64 { return compactionBytesPerSecond }}
 	err := p.store.Compact(func(byteCount, bodyCount int) error {
-		if hasLessFreeSpace(p.stats.Load(), urgentFreeFraction) {
+		if stats := p.stats.Load(); float64(stats.FreeBytes) < urgentFreeFraction*float64(stats.DiskBytes+stats.FreeBytes) {
 			return limiter.Wait(ctx, budget.Urgent, byteCount)
 		}
 		return limiter.Wait(ctx, budget.Normal, byteCount+bodyCount*relocationCostBytes)

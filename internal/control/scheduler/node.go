@@ -11,6 +11,8 @@ const (
 	// From its second return on, a node gets no voluntary move for a time that doubles with each return.
 	minFlapPenalty = 10 * time.Second
 	maxFlapPenalty = 10 * time.Minute
+	// After any return, a node may be the destination of one more concurrent move in each such interval.
+	moveRampInterval = time.Second
 	// A disk is full below this much free space, or below 2% if that is more.
 	minFreeBytes = 64 << 20
 )
@@ -67,6 +69,11 @@ func (n *observedNode) isLost() bool {
 // isStable reports whether the node may be the destination of a voluntary move.
 func (n *observedNode) isStable(now time.Time) bool {
 	return n.isUp() && n.wasHeard && !n.IsDraining && !n.IsInMaintenance && !now.Before(n.stableAt)
+}
+
+// isWithinMoveRamp reports whether a node that has moveCount incoming moves may get another. Its return is work enough at first.
+func (n *observedNode) isWithinMoveRamp(moveCount int, now time.Time) bool {
+	return time.Duration(moveCount)*moveRampInterval <= now.Sub(n.returnedAt)
 }
 
 // getUsableBytes ignores the space that other programs take on the node's file system.

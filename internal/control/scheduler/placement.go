@@ -220,7 +220,7 @@ func (p *placementPlan) moveGroups(now time.Time) {
 		p.setRanking(func(node *allocation) (float64, bool) {
 			score, _ := rankByLoad(node)
 			hasSpace := (acceptsFilling || !node.isFilling()) && p.hasSpaceForGroup(node, node.getFillingThreshold()/reserveDivisor)
-			return score, node.isStable(now) && hasSpace && canMove(node.incoming, node.target)
+			return score, node.isStable(now) && hasSpace && canMove(node.incoming, node.target) && node.isWithinMoveRamp(node.incoming, now)
 		})
 	}
 	hasEvacuation, hasDrain, hasImbalance := false, false, false

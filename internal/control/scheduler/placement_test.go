@@ -344,3 +344,19 @@ func BenchmarkScan(b *testing.B) {
 		s.scheduler.scan(s.now)
 	}
 }
+
+func TestReturningNodeTakesItsGroupsBackGradually(t *testing.T) {
+	s := newSimulation(t, defaultShape)
+	node := s.listStorage()[0]
+	node.isSilent = true
+	s.runUntil(2*testRepairDelay, func() bool { return len(s.listGroups(node)) == 0 })
+	s.settle()
+	s.restart(node)
+	node.isStalled = true
+	s.runFor(3 * moveRampInterval)
+	require.NotEmpty(t, s.listGroups(node))
+	require.LessOrEqual(t, len(s.listGroups(node)), 4)
+	node.isStalled = false
+	s.settle()
+	s.requireBalanced(s.listStorage())
+}
