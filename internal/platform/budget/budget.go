@@ -43,7 +43,7 @@ const (
 	// Any additional writer can make a store space its commits by this much.
 	writeAllowance = 2 * time.Millisecond
 	// With fewer idle cores, requests queue, possibly in a process whose latency this one cannot see.
-	minIdleFraction = 0.15
+	minIdleFraction = 0.25
 )
 
 // Budget derives one share of their full rates for all kinds of background work. On a node with requests, it halves the share

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// minRateShare is above MinShare, because transfers cost little CPU time, and repair must finish within its targets.
-	minRateShare  = 1.0 / 16
+	// minRateShare is above MinShare, because transfers cost little CPU time, and a node of 900 GB must be rebuilt in 10 minutes.
+	minRateShare  = 5.0 / 64
 	burstDuration = 50 * time.Millisecond
 	// maxSleep bounds how late a waiting caller notices a new rate.
 	maxSleep = 250 * time.Millisecond
