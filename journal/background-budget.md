@@ -24,7 +24,7 @@ A source read each body with one blocking direct read. `ReadBatch` sorts a reque
 | 4 KiB | 56 | 11 | 33 | 2.5 |
 | 24 KiB | 70 | 30 | 72 | 23 |
 
-Today's bodies are scattered: a placement group has 1/128 of a segment's records. A deferred request also repeated all its lookups twice a second, which cost as much as the reads at a low rate; it now waits first.
+Today's bodies are scattered: a placement group has 1/128 of a segment's records. A deferred request also repeated all its lookups twice a second, which cost half as much as the reads at a low rate; it now waits first.
 
 | idle cluster | repair | storage CPU time | return | storage CPU time |
 |---|--:|--:|--:|--:|
@@ -40,7 +40,7 @@ Today's bodies are scattered: a placement group has 1/128 of a segment's records
 `platform/budget` has one share per node. It scales the byte rates of repair, compaction and the body scrub, the CPU time of scans, snapshots and index scrubs, and the pauses of sweeps and of a move's imports.
 
 - It halves when a latency exceeds 1.25 times its baseline, or when under a quarter of the process's cores is idle. Otherwise it grows by a quarter, every 250 ms.
-- Work on a node with requests begins at the floor of 1/32. Byte rates keep 20 MiB/s, for the target of 900 GB in 10 minutes, and sweeps twice the group's write rate.
+- Work on a node with requests begins at the floor of 1/32. Repair keeps 20 MiB/s, for the target of 900 GB in 10 minutes, the body scrub its 1 MiB/s, and sweeps twice the group's write rate.
 - Urgent work keeps 1/8 and displaces the rest: last copies, reference lists, a diverged group's scrub, a tenant at its quota, and compaction on a filling disk.
 - The index's own compactions are outside, because writes stall without them.
 - A follower may now scan 32 times more slowly than its leader. The snapshot gate would have timed out, and sent a state that nobody had confirmed. Its timeout now assumes the floor, and ends early once all digests have arrived.
@@ -53,12 +53,11 @@ Today's bodies are scattered: a placement group has 1/128 of a segment's records
 | latency and the threads' wait for a core, against baselines (`core-wait.patch`) | 1/16 | 237,000; a second run failed too | 49, 666 ms | 20 s |
 | latency, and 15% idle | 1/32 | 0; but 8.6% in the script | 12, 28 ms | 39 s |
 | latency, and 20% idle | 1/32 | 0 | 41, 53 ms | 53 s |
-RESULTS
 
 ## Wrong guesses
 
 - That a node sees the congestion. The queue is in the gateway, whose loop needs a whole core. Storage and control threads mostly sleep, so the kernel runs them promptly: the gateway's median rose fivefold while their waits stayed near the baseline.
-  The wait for a core also slowed an idle cluster's repair, from 4.5 to 7.2 s, because the work contends with itself.
+  The wait for a core also lowered the shares in an idle cluster, whose repair took 7.2 s, because the work contends with itself.
 - That reference lists caused the first burst. They took 6% of a core, and the pulls 40%.
 - That the baseline may keep learning at the floor within seconds. It accepted the overload as normal, and the share rose to 9/16 while requests failed.
 - That a disk is filling when its filesystem is. Other programs had filled it, so compaction counted as urgent and took half a core during each return.

@@ -27,7 +27,7 @@ Now only the exclusion itself counts, domains take turns in the order in which t
 They really were. In the 4 s before its first exclusion, a node made 9 to 12 group commits a second, against a median of 72 to 98, often at its full rate of uploads.
 
 - Most such nodes were on machines with 3 to 10% idle time, and many on those with the most stolen time. Repair and each return's reconciliation added to that; see [the budget](background-budget.md).
-- Others were single nodes whose 9 neighbors were normal. Such dips occurred almost only while the map changed over 4 times a second: 252 of 26,000 samples then, and 3 of 43,000 in three periods with under 3 changes.
+- Others were single nodes whose 9 neighbors were normal. Such dips were 252 of 26,000 samples while the map changed over 4 times a second, and 3 of 43,000 in three periods with under 3 changes. (The end of the doubled load had 109 too, with few changes.)
   A store waits up to 500 ms for the gateway's epoch, from the one control node that its node watches. A lagging node commits once per map, and each exclusion makes two more maps.
 
 So a store that has waited 100 ms now fetches the map from the root leader, and the watcher moves to another control node. `experiments/background-budget/slow_map_source.py` gives one control node 30% packet loss, with 7 maps a second.

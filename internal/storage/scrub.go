@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// A scan of 900 GB takes 30 hours at this rate, and 20 days at the minimum share.
+	// A scan of 900 GB takes 30 hours at this rate, and 10 days at the minimum share.
 	scrubBytesPerSecond = 8 << 20
+	minScrubShare       = 1.0 / 8
 	// The pause between scans is the reconcile interval, or defaultScrubPause if the settings have none.
 	defaultScrubPause = time.Hour
 
@@ -122,7 +123,7 @@ func (s *scrubber) recordCopy(ctx context.Context, result segment.ScrubResult) e
 	s.cursor = result.Cursor
 	s.budgetBytes -= float64(result.Size + reconcile.BodyOverheadBytes)
 	for s.budgetBytes < 0 && pace.Sleep(ctx, time.Second) {
-		s.budgetBytes += scrubBytesPerSecond * s.process.budget.UseShare(budget.Normal, time.Now())
+		s.budgetBytes += scrubBytesPerSecond * max(s.process.budget.UseShare(budget.Normal, time.Now()), minScrubShare)
 		if time.Since(s.lastSaveTime) >= scrubCursorSaveInterval {
 			s.saveCursor()
 		}
