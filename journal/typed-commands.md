@@ -40,14 +40,14 @@ Stopping at a mismatch, as for a damaged entry, would have stopped every replica
 
 Not covered: a flip in the gateway before it encodes; the leader's own additions to an entry (its time, its verdict and its copies of the previous heads) before the entry's checksum; and anything below feature level 3.
 
-What one flipped bit in those additions does, judged by reading:
+What one flipped bit in those additions does. Only the last row was tested.
 
 | field | effect |
 |---|---|
 | `time_ms`, `elapsed_ms`, the accepted clock | **Can lose data.** Group time never goes back past a removed head, so a later time expires keys that have an expiry. A later elapsed time also drops stored results, so a repetition can apply twice. |
 | `latest_time_ms`, `earliest_time_ms` | The entry's TTLs end late, or their keys get 503 for a while. |
 | the verdict on the receipts | A put is refused and repeated. A put with too few copies passes only if its gateway also sent too few receipts. A changed node id misdirects a reader's first attempt. |
-| a previous head | No loss. Conditions, deletes of a seemingly absent key and puts of the same body read the replica's own head, and a sweep verifies the expiry. A reference, an expiry record or the usage can stay wrong. |
+| a previous head | **It could lose a delete**, which reading had missed: a flip that made the version 0 left the hash, so the copy passed for another body and for an absent key at once. `TestFlippedBitInACopyOfAHeadLosesNoWrite` flips every bit. Now conditions, deletes of a seemingly absent key and puts of the same body read the replica's own head, and a sweep verifies the expiry. A reference, an expiry record or the usage can stay wrong. |
 
 No check was added for the times. They are encoded microseconds after they are read, and a checksum taken at the reading would miss a flip in the leader's clock state, which stays in memory for a whole term.
 Followers could refuse a time far from their own clocks, but wall clocks would then decide whether a group accepts entries.

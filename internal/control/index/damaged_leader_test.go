@@ -209,3 +209,38 @@ func TestWrongConditionOfLeaderAffectsOnlyItsOwnKeyAndReplica(t *testing.T) {
 		}
 	}
 }
+
+// The entry's checksum follows the leader's copy of the previous head, so no replica can detect these flips.
+func TestFlippedBitInACopyOfAHeadLosesNoWrite(t *testing.T) {
+	for _, value := range []string{"", "first", "second"} { // The empty one stands for a delete.
+		h := newHarness(t)
+		h.requireStatus(committed, firstGroup, h.newPut("key", "first"))
+		write := h.newDelete("key")
+		if value != "" {
+			write = h.newPut("key", value)
+		}
+		h.requireStatus(committed, firstGroup, write)
+		expectedHead := readStoredHead(t, h.replicas[firstGroup].machine, "key")
+
+		log, entry := h.replicas[firstGroup].log, &wire.IndexEntry{}
+		last := &log[len(log)-1]
+		require.NoError(t, entry.UnmarshalVT(bytes.Clone(last.Data)))
+		copied := entry.PreviousHeads[0]
+		require.NotEmpty(t, copied)
+		for bitIndex := range 8 * len(copied) {
+			copied[bitIndex/8] ^= 1 << (bitIndex % 8)
+			last.Data = state.EncodeEntry(entry)
+			copied[bitIndex/8] ^= 1 << (bitIndex % 8)
+			follower := h.buildFollower()
+			require.Equal(t, string(expectedHead), string(readStoredHead(t, follower, "key")), "value=%q, bitIndex=%d", value, bitIndex)
+			if value == "" {
+				continue
+			}
+			require.NoError(t, follower.ReadSnapshot(func(read *state.Snapshot) error {
+				references, err := read.AppendReferences(nil, body.Prefix{})
+				require.True(t, bytes.Contains(references, encodeReferences(value)), "value=%q, bitIndex=%d", value, bitIndex)
+				return err
+			}))
+		}
+	}
+}

@@ -86,11 +86,11 @@ func (m *Machine) isExpiryIndexed(prefix byte, key []byte, expiryMs int64) bool 
 	return err == nil && closer.Close() == nil
 }
 
-// readReplaced is readPrevious for a key that gets the head next, or none. With the same body no reference is written and no
-// key deleted, which a damaged leader must not cause on the other replicas.
+// readReplaced is readPrevious for a key that gets the head next, or none. With the same body no reference is written, and
+// without a previous version no key is deleted. A damaged leader must cause neither on the other replicas.
 func (m *Machine) readReplaced(entry *wire.IndexEntry, position int, key []byte, next store.HeadSummary) (store.HeadSummary, error) {
 	return m.readPrevious(entry, position, key, func(copied store.HeadSummary) bool {
-		return !copied.SharesBody(next)
+		return !copied.SharesBody(next) && (copied.Exists() || len(next.Hash) > 0)
 	})
 }
 
