@@ -20,10 +20,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -34,6 +34,8 @@ var ErrOutdated = errors.New("a peer knows a newer incarnation of this node")
 
 // confirmationTimeout is 1.5 heartbeat intervals.
 const confirmationTimeout = 1500 * time.Millisecond
+
+const releaseLogInterval = 10 * time.Second
 
 // leaderlessExitDelay outlasts an election or a restart in a cluster that still has a quorum.
 const leaderlessExitDelay = time.Minute
@@ -62,6 +64,7 @@ type Registry struct {
 	self        *wire.Incarnation
 	probes      singleflight.Group
 	retired     retiredSet
+	releaseLog  rate.Sometimes
 	openedAt    time.Time
 	heartbeatAt atomic.Pointer[time.Time]
 	// lifetime ends when the process has lost its identity.
@@ -109,7 +112,7 @@ func Open(options Options) (*Registry, error) {
 	}
 	nodeID := options.Identity.NodeID
 	r := &Registry{options: options, self: &wire.Incarnation{NodeId: nodeID, Id: cmp.Or(options.ID, rand.Uint64()), Address: options.Address}}
-	r.openedAt = options.Now()
+	r.openedAt, r.releaseLog.Interval = options.Now(), releaseLogInterval
 	saved, err := r.loadVector()
 	if err != nil {
 		return nil, err
@@ -192,11 +195,8 @@ func (r *Registry) Authorize(peer *credentials.Identity, incarnation uint64) err
 	if err := current.Authorize(*peer); err != nil {
 		return err
 	}
-	// A greeting names no release, but the map has that of each registered process.
-	if node := current.Nodes[peer.NodeID]; incarnation != 0 && node.GetIncarnation() == incarnation {
-		if err := release.CheckPeer(peer.Name, node.Release, node.MaxFeatureLevel); err != nil {
-			return err
-		}
+	if err := r.checkRelease(current, peer.NodeID, incarnation); err != nil {
+		return err
 	}
 	if !r.isControlPair(peer) {
 		return r.retired.checkIncarnation(current.Nodes[peer.NodeID], incarnation)
@@ -209,6 +209,19 @@ func (r *Registry) Authorize(peer *credentials.Identity, incarnation uint64) err
 		return fmt.Errorf("incarnation %x of node %s is superseded, and is stopping", r.self.Id, r.options.Identity.Name)
 	}
 	return nil
+}
+
+// checkRelease uses the map, which has the release of each registered process. A greeting names none.
+func (r *Registry) checkRelease(current *clustermap.Map, nodeID uint32, incarnation uint64) error {
+	node := current.Nodes[nodeID]
+	if incarnation == 0 || node.GetIncarnation() != incarnation {
+		return nil
+	}
+	err := current.CheckPeerRelease(node)
+	if err != nil {
+		r.releaseLog.Do(func() { r.options.Logger.Error("refused a connection", "error", err) })
+	}
+	return err
 }
 
 func (r *Registry) isControlNode() bool { return r.options.Identity.Role == credentials.RoleControl }

@@ -299,4 +299,12 @@ func TestRunningProcessOfFeatureLevel1IsRefused(t *testing.T) {
 
 	upgraded := f.startProcess(old.credentials, t.TempDir())
 	require.NoError(t, upgraded.callPeer(current), "the record describes an earlier process")
+
+	previous := f.startNode("g", credentials.RoleGateway)
+	nodes := map[uint32]*wire.Node{record.Id: record}
+	nodes[previous.self.NodeId] = &wire.Node{Id: previous.self.NodeId, Incarnation: previous.self.Id, MaxFeatureLevel: 2}
+	current.options.Maps.Publish(&clustermap.Map{Epoch: 2, Nodes: nodes})
+	require.ErrorContains(t, current.callPeer(previous), "until `certkv status` shows feature level 2")
+	current.options.Maps.Publish(&clustermap.Map{Epoch: 3, Nodes: nodes, Settings: &wire.Settings{FeatureLevel: 2}})
+	require.NoError(t, previous.callPeer(current))
 }

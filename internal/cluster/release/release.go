@@ -35,11 +35,12 @@ func GetVersion() string {
 	return version
 }
 
-// CheckPeer refuses a running node whose release precedes 33871786. This one uses level 2 whatever the map's level is.
+// CheckPeer refuses a node whose release precedes 33871786. This one uses level 2 whatever the map's level is.
 func CheckPeer(nodeName, version string, maxFeatureLevel uint32) error {
 	if maxFeatureLevel < FeatureLevel2 {
-		return fmt.Errorf("node %s runs release %q of feature level %d, which cannot share a cluster with release %q; "+
-			"upgrade every node to release 33871786 first, or stop every node and start all with the newer release",
+		return fmt.Errorf("node %s has release %q of feature level %d, which cannot share a cluster with release %q; "+
+			"upgrade every node to release 33871786 first, and remove those that will not return, until `certkv status` "+
+			"shows feature level 2; or stop every node, and start all with the newer release",
 			nodeName, version, maxFeatureLevel, GetVersion())
 	}
 	return nil

@@ -18,7 +18,8 @@ import (
 // The client does not know its key's group, so it gets a deadline for all of its tenant's keys: DIGEST;GROUP=TIME;...
 // Each TIME is that group's elapsed time at issue, and the write may take effect for getRetention from then. Gateways
 // must therefore agree on getRetention. DIGEST identifies the tenant's routes, so one group at most accepts a key.
-// It is followed by ;issued=EPOCH. A group that has imported the key since the routes of EPOCH refuses the write.
+// It is followed by ;issued=EPOCH,UNIX_SECONDS. A group that has imported the key since the routes of EPOCH refuses the
+// write. Only gateways of 33871786 read the time.
 
 const (
 	// noGroupID as a write's deadline group permits only a stored result.
@@ -56,6 +57,7 @@ func (s *Service) IssueDeadline(tenantID uint64) []byte {
 	routes := s.tenantRoutes.findRoutes(clusterMap, tenantID)
 	text := strconv.AppendUint(nil, routes.digest, 16)
 	text = strconv.AppendUint(append(text, issueLabel...), clusterMap.RoutesEpoch, 10)
+	text = strconv.AppendInt(append(text, ','), now.Unix(), 10)
 	for _, groupID := range routes.groupIDs {
 		if elapsedMs, ok := s.index.ConvertTime(groupID, now); ok {
 			text = strconv.AppendInt(appendGroupLabel(text, groupID), elapsedMs, 10)
@@ -64,7 +66,7 @@ func (s *Service) IssueDeadline(tenantID uint64) []byte {
 	return text
 }
 
-// parseRoutesEpoch returns 0 for a deadline without one. Release 33871786 appends a comma and a time.
+// parseRoutesEpoch returns 0 for a deadline without one.
 func parseRoutesEpoch(text []byte) uint64 {
 	_, issueText, _ := bytes.Cut(text, []byte(issueLabel))
 	issueText, _, _ = bytes.Cut(issueText, []byte(";"))

@@ -91,8 +91,8 @@ func TestRouteDigestChangesOnlyWithTheTenantsRoutes(t *testing.T) {
 	}
 }
 
-func TestRoutesEpochIsReadFromDeadlinesOfBothReleases(t *testing.T) {
-	for text, expected := range map[string]uint64{"1f;issued=7;2=900": 7, "1f;issued=7,1800000000;2=900": 7, "1f;2=900": 0} {
+func TestRoutesEpochOfADeadline(t *testing.T) {
+	for text, expected := range map[string]uint64{"1f;issued=7,1800000000;2=900": 7, "1f;2=900": 0} {
 		require.Equal(t, expected, parseRoutesEpoch([]byte(text)), text)
 	}
 }

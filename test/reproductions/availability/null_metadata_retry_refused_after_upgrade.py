@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A put and a copy with `X-Metadata: null` and an Idempotency-Key take effect through a gateway of CERTKV_77EB4B2_BINARY.
-The gateway is upgraded, and both are repeated unchanged.
+The cluster is stopped and upgraded, and both are repeated unchanged.
 
 Fails unless each gets its stored result. With CERTKV_OMIT_TRIGGER=1 the metadata is 1.
 """
@@ -25,7 +25,8 @@ def check_scenario():
         expected = send_writes(cluster.client)
         require_setup(all(status == 200 for status, _ in expected), f"the first attempts got {expected}")
         cluster.binary = get_binary()
-        cluster.restart_nodes("g0")
+        cluster.stop_nodes(*cluster.names)
+        cluster.start_nodes(*cluster.names)
         cluster.client.load_value("other", "value")
         actual = send_writes(cluster.client)
         assert_behavior(actual == expected, f"the retries got {actual}; expected {expected}")
