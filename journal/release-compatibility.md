@@ -32,3 +32,21 @@ Restore checks the record kinds and the small records of a store, but not each h
 
 The state machine raises the level in the entry that registers or removes the last older node. A command from the scheduler would have raced the registration of an older
 node. A node that is down holds the level back, because it may return with its old binary.
+
+## Running beside releases before 33871786
+
+About 40 tests of the map for level 2, and a check of deadlines by the wall clock, existed only so that 77eb4b2 could run beside this release. Their removal deleted 161 lines of Go and added 74, besides 83 and 47 in tests.
+The refusal of 33871786 below added about 30 more. An estimate had been 250 deleted lines; the branches were mostly single conditions. The state machines keep theirs, because stored logs have entries of level 1.
+
+A leader now stamps at least level 2 on its first entry, also while the map of old data says 1. The genesis entry is unchanged, because each control node builds it itself, and 33871786 must build the same bytes.
+
+The handshakes of 77eb4b2 and 33871786 use one protocol name, so a change of it would end the rolling upgrade. But the map has each registered incarnation with its level. A connection from that incarnation is an old process, and one from any other is not, so old data alone refuses nobody.
+An old process that has yet to register is refused then.
+
+Wrong guesses, both found by `upgrade_skips_a_release` on real processes:
+
+- **That the refusal's error would reach an operator.** Only the old peer got it, and the new control node advised `declare-lost`. The refusing node now logs it.
+- **That refusing 77eb4b2 is enough.** A new gateway still reached a leader of 33871786, and both voters of 77eb4b2 exited, probably at an entry with that gateway's clock samples. A model reviewer also noted that 33871786 omits the routes epochs of deadlines under a map of level 1.
+  So 33871786 is refused too while the map has a node of level 1.
+
+What remains: a map of 33871786 also stays below level 2 while a control node of the genesis has never started. Ranges that its leader moves then, like those moved before level 2, do not end older deadlines.
