@@ -86,3 +86,12 @@ func TestSearchForAHashIsRepeatedUntilItCoversTheTenant(t *testing.T) {
 	_, err = c.beginOperation(t).FindHash(body.Hash{})
 	require.Equal(t, ErrHashUnknown, err)
 }
+
+func TestHeadIsDecodedWithoutAnAllocation(t *testing.T) {
+	encoded, err := (&wire.Head{Version: 1, Hash: make([]byte, body.HashSize), ReceiptNodeIds: []uint32{7, 300}}).MarshalVT()
+	require.NoError(t, err)
+	var head wire.Head
+	require.Zero(t, testing.AllocsPerRun(100, func() { _, err = decodeHead(&head, encoded) }))
+	require.NoError(t, err)
+	require.Equal(t, []uint32{7, 300}, head.ReceiptNodeIds)
+}

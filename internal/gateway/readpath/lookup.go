@@ -2,6 +2,7 @@ package readpath
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -90,7 +91,10 @@ func (r *Reader) FindHash(hash body.Hash) (head *wire.Head, err error) {
 // decodeHead returns head, which then refers to encoded.
 func decodeHead(head *wire.Head, encoded []byte) (*wire.Head, error) {
 	resetHead(head)
-	if head.UnmarshalVTUnsafe(encoded) != nil || len(head.Hash) != body.HashSize {
+	// The generated decoder replaces an empty slice whatever its capacity, but appends to any other.
+	head.ReceiptNodeIds = append(head.ReceiptNodeIds, 0)
+	err := head.UnmarshalVTUnsafe(encoded)
+	if head.ReceiptNodeIds = slices.Delete(head.ReceiptNodeIds, 0, 1); err != nil || len(head.Hash) != body.HashSize {
 		return nil, apierror.Unavailablef("the index returned a malformed head of %d bytes", len(encoded))
 	}
 	return head, nil
