@@ -107,7 +107,7 @@ func TestStreamedRequestsGetTheResponsesOfHTTP(t *testing.T) {
 	}
 }
 
-func TestEachStreamedRequestHasItsOwnTenant(t *testing.T) {
+func TestEachStreamedRequestHasItsOwnTenantAndTimeout(t *testing.T) {
 	sender := newStreamSender(t, httpClient.Transport, description.Gateways[0])
 	opener, other, limited := createNamespace(t), createNamespace(t), createNamespace(t)
 	require.Equal(t, 200, sender.send(opener.Token, "PUT", "/v1/keys/a", "secret").status)
@@ -117,6 +117,9 @@ func TestEachStreamedRequestHasItsOwnTenant(t *testing.T) {
 	openerID := decodeJSON[admin.Tenant](t, callAdmin(t, 200, "GET", "/tenants/"+opener.Name, "")).ID
 	require.Equal(t, 403, sender.send(other.Token, "GET", "/v1/keys/a", "", "X-Tenant-Id", openerID).status)
 	require.Equal(t, 200, sender.send(description.AdminToken, "GET", "/v1/keys/a", "", "X-Tenant-Id", openerID).status)
+
+	require.Equal(t, 503, sender.send(opener.Token, "PUT", "/v1/keys/a", "late", "X-Timeout-Ms", "0").status)
+	require.Equal(t, "secret", string(sender.send(opener.Token, "GET", "/v1/keys/a", "", "X-Timeout-Ms", "60000").body))
 
 	setRateLimit(t, limited.Name, limited.Token, 1)
 	var statuses []int
