@@ -121,6 +121,7 @@ Each file records one design decision: the problem, every option with its number
 ## APIs, clients and tools
 
 - [multiplexing](multiplexing.md): many operations in one request
+- [streams](streams.md): one duplex connection for all tenants
 - [client-retries](client-retries.md): what a client may say about a failed write
 - [ignored-input](ignored-input.md): refusing input that was ignored
 - [workers-kv-translation](workers-kv-translation.md): bulk requests inside the gateway's limits

@@ -43,7 +43,7 @@ type Call struct {
 	startedAt, creditedAt time.Time
 	transfer              Transfer
 	response              ReceiveQueue
-	headerSize            int
+	headerSize, bodyBytes int
 	isAnswered            bool
 	err                   error // io.EOF after a whole response; nil while the call is among those of conn
 }
@@ -97,12 +97,13 @@ func (c *Call) addResponseLocked(frame Frame) error {
 	}
 	if frame.Type == TypeMessage {
 		c.isAnswered, c.headerSize, c.response.Credit = true, len(frame.Header), InitialResponseCredit
+		c.bodyBytes = 0
 		c.response.AddMessage(frame.Header, frame.Body, frame.IsLast)
 		c.conn.output.RemoveTransfer(&c.transfer)
 	} else if err := c.response.AddData(frame); err != nil {
 		return err
 	}
-	if frame.IsLast {
+	if c.bodyBytes += len(frame.Body); frame.IsLast {
 		c.endLocked(io.EOF)
 	} else {
 		notify(c.signal)
@@ -171,7 +172,9 @@ func (c *Call) Read(destination []byte) (int, error) {
 
 func (c *Call) renewCreditLocked() {
 	freeBytes := responseWindowBytes - c.response.Len() - c.response.Credit
-	if freeBytes >= responseWindowBytes/4 || freeBytes > 0 && time.Since(c.creditedAt) >= creditInterval {
+	// A credit frame wakes the gateway, and most responses fit the initial credit.
+	isWorthwhile := freeBytes >= responseWindowBytes/4 && c.bodyBytes >= InitialResponseCredit/2
+	if isWorthwhile || freeBytes > 0 && time.Since(c.creditedAt) >= creditInterval {
 		c.response.Credit, c.creditedAt = c.response.Credit+freeBytes, time.Now()
 		c.conn.output.AddCredit(c.transfer.ID, freeBytes)
 		notify(c.conn.hasOutput)

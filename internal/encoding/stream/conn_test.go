@@ -130,6 +130,19 @@ func TestUnreadResponseIsBoundedByItsCredit(t *testing.T) {
 	})
 }
 
+func TestOnlyALongResponseGetsMoreCredit(t *testing.T) {
+	runWithGateway(t, 10, func(t *testing.T, g *fakeGateway) {
+		call, id := g.startGet()
+		go func() { _, _ = io.Copy(io.Discard, call) }()
+		g.send(newResponse(id, false))
+		for range stream.InitialResponseCredit / 2 / stream.MaxChunkBytes {
+			require.Empty(t, g.received)
+			g.send(stream.Frame{Type: stream.TypeData, ID: id, Body: make([]byte, stream.MaxChunkBytes)})
+		}
+		require.Greater(t, (<-g.received).GetCredit(), stream.InitialResponseCredit)
+	})
+}
+
 func TestDrainedStreamFinishesItsRequestsAndCloses(t *testing.T) {
 	runWithGateway(t, 10, func(t *testing.T, g *fakeGateway) {
 		call, id := g.startGet()
