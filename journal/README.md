@@ -116,6 +116,7 @@ Each file records one design decision: the problem, every option with its number
 - [descriptor-limit](descriptor-limit.md): a gateway at its descriptor limit
 - [quotas](quotas.md): bounding the overshoot of a quota
 - [metering](metering.md): request counts for billing
+- [request-count-records](request-count-records.md): request totals in one record per log entry
 - [token-revocation](token-revocation.md): revoking a token across a partition
 
 ## APIs, clients and tools

@@ -103,6 +103,7 @@ Next: let a detached download write its own chunks with `writev` while the write
 - The writer's last write was empty, which panicked. The unit tests had run only with the race detector, whose system call accepts an empty slice.
 - A put that declared 10 bytes and sent 103 stored the first 10, because the handler stops reading at the declared length. The bytes that reach the length are now withheld unless their frame is the last.
 - Each 503 `unavailable` drained the stream, as it closes an HTTP connection. So one tenant's lost body made all others reconnect. Now that needs 5 s without any success.
+  It then follows any server error, because a caller's short timeout hides that the gateway is cut off.
 - Requests waited for each new upgrade after a refusal. Behind a proxy that lets upgrades hang, that would have stalled them for 3 s of every 13.
 
 ## Faults

@@ -96,7 +96,7 @@ func (r *bodyReader) readStreamed(destination []byte) (int, error) {
 // finishStreamed is finishRequest for a request of a stream.
 func (e *Exchange) finishStreamed() {
 	request := e.streamed
-	if status := e.Response.StatusCode(); e.ShouldReconnect {
+	if status := e.Response.StatusCode(); status >= fasthttp.StatusInternalServerError {
 		request.DrainFailingStream()
 	} else {
 		request.IsSuccessful = status < fasthttp.StatusBadRequest || status == fasthttp.StatusNotFound

@@ -258,3 +258,22 @@ func TestShutdownEndsAStreamThatIgnoresTheDrain(t *testing.T) {
 func TestStreamHasCreditForTheConcurrencyOfARestore(t *testing.T) {
 	require.Greater(t, newTestServer(t).openStream().credit/2, 4096)
 }
+
+// A caller's short timeout hides whether the gateway is cut off, so the handler does not ask for a new connection.
+func TestStreamWithOnlyServerErrorsIsDrained(t *testing.T) {
+	t.Parallel()
+	c := startHandler(t, func(exchange *Exchange) {
+		if exchange.SetStatusCode(http.StatusServiceUnavailable); exchange.streamed == nil {
+			assert.NoError(t, exchange.SetStream(0))
+		}
+	}).openStream()
+	for frame := (stream.Frame{}); frame.Type != stream.TypeDrain; time.Sleep(10 * time.Millisecond) {
+		if frame.Type != stream.TypeMessage {
+			c.send(newMessage(1, "GET /v1/a", ""))
+		}
+		var err error
+		frame, err = c.ReadFrame()
+		require.NoError(t, err)
+	}
+	require.NoError(t, c.Close())
+}

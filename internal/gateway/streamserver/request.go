@@ -81,7 +81,7 @@ func (r *Request) IsDisconnected(task *eventloop.Task) bool {
 	return r.isCanceled.Load()
 }
 
-// DrainFailingStream follows a failure that another gateway might not have had. It asks the client to send its next
+// DrainFailingStream follows a server error, which another gateway might not have had. It asks the client to send its next
 // requests on another connection, unless others succeed: one key or one index group must not interrupt all tenants.
 func (r *Request) DrainFailingStream() {
 	s := r.session
