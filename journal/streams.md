@@ -69,7 +69,7 @@ The figures are µs of CPU per operation.
 | `mixed`, 20,000 keys, 8,000/s | 61.3, 56.2, 57.3 | 70.5, 57.8, 56.3 | 169, 157, 154 | 184, 168, 148 | 60, 75 |
 | `large`, 4,000 keys, 2,000/s | 251, 195, 187 | 308, 249, 230 | 688, 585, 533 | 748, 631, 596 | 133, 200 |
 
-A stream saves the gateway 7 to 9 µs per small request, which is the roofline's difference between the sockets. It saves nothing on `mixed`, and **costs the gateway a quarter more on `large`**,
+A stream saves the gateway 7 to 9 µs per small request, which is the roofline's difference between the sockets. It saves nothing on `mixed`, and **costs the gateway 15 to 25% more on `large`**,
 and the client half more. Each byte is copied once more on each side (`memmove` is 13% of the gateway's profile against 7%), and a piece passes from the download's thread through the loop to the writer's.
 The p99 of gets varied between 6 and 93 ms with the machine's load on either interface, so it shows nothing. The first runs of `large` had 503s on both, for keys with a TTL after the cluster's restart.
 
@@ -94,7 +94,7 @@ It needs every wait in authentication, admission and the fetch to have a form th
 |---|---|
 | The client yields before each write, and the fields of a short header are not counted | gateway 22.2, 19.0, 17.9 before, and 20.4, 18.1, 17.4 after, which is within the warm-up's trend. We expected the generator to gain, and it did not. |
 | The head's receipt ids reuse their slice | one allocation per get, by a test; not timed |
-| The client grants more credit only after 512 KiB of a response, not at its first read | one frame and one wakeup of the gateway less for most chunked responses, by a test; not timed |
+| The client grants more credit only after 512 KiB of a response, not at its first read | one frame less for most chunked responses. On `large` without TTLs, gateway 248, 248, 234, 243 before, and 253, 222, 232, 241 after, so no clear gain; HTTP took 210, 216, 197. Steal time was 10% in the first pair and 2 to 3% later. |
 
 Next: let a detached download write its own chunks with `writev` while the writer is idle, and record `default.pgo` again, which has none of this code.
 
