@@ -33,9 +33,10 @@ type LaneID struct {
 // The start queue's mutex guards the fields that are not atomic.
 type lane struct {
 	window
-	tenants   map[uint64]*tenantQueue // those with waiters, or with slots that a waiter was granted
-	turns     tenantHeap              // those with waiters
-	turnCount uint64
+	mayOvertake atomic.Bool             // A new request may start although others wait.
+	tenants     map[uint64]*tenantQueue // those with waiters, or with slots that a waiter was granted
+	turns       tenantHeap              // those with waiters
+	turnCount   uint64
 	// weights has the cost of each tenant's last requests, so that small requests pass a flood of large ones.
 	// It only orders waiters, so tenants may share an entry.
 	weights [weightCount]atomic.Int32
@@ -156,7 +157,8 @@ func (l *lane) selectWaiter(queue *tenantQueue, now eventloop.Instant) *startWai
 			queue.firstTimely = queue.firstTimely.Next()
 		}
 		selected = cmp.Or(queue.firstTimely, queue.waiters.Back())
-	case waiterCount > maxOrderedCount && float64(waiterCount) > l.rate*l.getOrderedWait(0).Seconds()/2:
+	case waiterCount <= maxOrderedCount:
+	case l.mayOvertake.Load() || float64(waiterCount) > l.rate*l.getOrderedWait(0).Seconds()/2:
 		selected = queue.waiters.Back()
 	}
 	return selected.Value.(*startWaiter)

@@ -19,6 +19,8 @@ const (
 	// Queued requests start in chunks of this size, which slow requests divide by up to maxChunkDivisor.
 	startsPerChunkOfCore = 64
 	maxChunkDivisor      = 16
+	// From this many requests per second, waiting takes over a tenth of the time.
+	minOvertakingRateOfCore = 10_000
 
 	// A lane leaves as many of maxRequests free as it holds, up to laneHeadroom.
 	laneHeadroom = maxRequests / 4
@@ -81,7 +83,8 @@ func (q *startQueue) hasRoom(l *lane) bool {
 func (s *Scheduler) TryStart(tenantID uint64, laneID LaneID, isBatched bool) (_ Slot, ok bool) {
 	q := &s.starts
 	l := q.getLane(laneID)
-	if q.loop.IsBacklogged() || l.waiterCount.Load() > 0 || !q.hasRoom(l) || !isBatched && !q.tryJoinCycle() {
+	hasPrecedence := l.waiterCount.Load() == 0 && (isBatched || !q.isCycleLimited.Load()) || l.mayOvertake.Load()
+	if !hasPrecedence || q.loop.IsBacklogged() || !q.hasRoom(l) || !isBatched && !q.tryJoinCycle() {
 		return Slot{}, false
 	}
 	l.inFlightCount.Add(1)
@@ -89,9 +92,6 @@ func (s *Scheduler) TryStart(tenantID uint64, laneID LaneID, isBatched bool) (_ 
 }
 
 func (q *startQueue) tryJoinCycle() bool {
-	if q.isCycleLimited.Load() {
-		return false
-	}
 	if polledAt := q.loop.GetPolledAt(); q.polledAt.Load() != polledAt {
 		q.polledAt.Store(polledAt)
 		q.startCount.Store(0)
@@ -246,12 +246,23 @@ func (q *startQueue) startChunk() {
 	}
 }
 
+// updateLanes lets new requests overtake the backlog at high rates. Waiting adds half to the cost of a cached get, so if
+// all of them waited, a backlog would outlast its overload. Waiters still get a chunk of each cycle.
+func (q *startQueue) updateLanes(now eventloop.Instant) {
+	var rate float64
+	for _, l := range q.turns {
+		l.resizeIfDue(now)
+		rate += l.rate
+	}
+	for _, l := range q.turns {
+		l.mayOvertake.Store(rate >= float64(minOvertakingRateOfCore*q.coreCount) && l.rate > 0 && l.latency < targetQueueingDelay)
+	}
+}
+
 // grantWaiters lets the lanes take turns, and reports whether maxCount has stopped it.
 func (q *startQueue) grantWaiters(maxCount int) (hasMore bool) {
 	now := eventloop.GetInstant()
-	for _, l := range q.turns {
-		l.resizeIfDue(now)
-	}
+	q.updateLanes(now)
 	index := 0
 	for fullCount := 0; fullCount < len(q.turns) && maxCount > 0; index = (index + 1) % len(q.turns) {
 		l := q.turns[index]

@@ -54,3 +54,18 @@ func TestWaitersForAShareAreBounded(t *testing.T) {
 	require.Equal(t, errBacklog, scheduler.WaitForShare(request, RequestWork, ReadCost))
 	require.NoError(t, scheduler.WaitForShare(Request{TenantID: quietFlow.tenantID}, RequestWork, ReadCost))
 }
+
+func TestNewRequestOvertakesTheBacklogOnlyAtAHighRate(t *testing.T) {
+	for rate, expected := range map[float64]bool{minOvertakingRateOfCore: true, minOvertakingRateOfCore / 2: false} {
+		runModel(t, func(t *testing.T, m *model) {
+			l := m.starts.getLane(readLane)
+			l.rate, l.latency = rate, time.Millisecond
+			waiter := m.enqueueWaiter(l, Request{TenantID: 1, Deadline: time.Now().Add(time.Hour)})
+			m.starts.updateLanes(eventloop.GetInstant())
+			slot, ok := m.TryStart(1, readLane, false)
+			slot.Release()
+			m.starts.cancelWaiter(l, waiter)
+			require.Equal(t, expected, ok)
+		})
+	}
+}
