@@ -64,3 +64,9 @@ The rule is safe because the same state follows from that many entries that chan
 
 The command needs feature level 3, and does not enter a later recovery generation, which only a loss may start. In those two cases the nodes still need a restart.
 `wait_for_witnesses_overtakes_epoch` fails without the rule (puts refused for 40 s), and passes with it.
+
+## A verified node that gets a restored group
+
+A model tester let the root group replace a waiting voter by a spare that had kept running. The spare was verified for life, so as the leader it served the restored state.
+A node now serves each group only once its own survey of that group has been complete (`Verifier.IsGroupVerified`). A new replica therefore needs one answer of a voter, or two of witnesses, which it polls each second.
+Open: a verified node reports no silent witnesses, and ignores `skip-witnesses`. If a new group's witnesses are all silent, a voter must restart before the wait can be skipped.

@@ -37,7 +37,7 @@ func NewCore(config CoreConfig) *Core {
 	c.Verifier, c.recorder = witness.NewVerifier(config.Witness), witness.NewRecorder(config.Witness)
 	options := config.Index
 	options.Maps, options.FetchPeerHeads = config.Witness.Maps, c.fetchPeerHeads
-	options.IsHistoryVerified, options.RecordCommit = c.Verifier.IsVerified, c.recorder.RecordCommit
+	options.IsHistoryVerified, options.RecordCommit = c.Verifier.IsGroupVerified, c.recorder.RecordCommit
 	c.Index = index.NewService(options)
 	return c
 }

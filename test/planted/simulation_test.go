@@ -52,11 +52,11 @@ var simulatedDefects = []struct {
 	},
 	{
 		"index serves an unverified history", "control-rollback", simulation.NoResurrection,
-		substitution{"control/index/history.go", "&& !s.options.IsHistoryVerified() {", "&& false {"},
+		substitution{"control/index/history.go", "&& !s.options.IsHistoryVerified(groupID) {", "&& false {"},
 	},
 	{
 		"no position is witnessed", "short-rollback", simulation.Linearizability,
-		substitution{"control/core.go", "c.Verifier.IsVerified, c.recorder.RecordCommit", "c.Verifier.IsVerified, nil"},
+		substitution{"control/core.go", "c.Verifier.IsGroupVerified, c.recorder.RecordCommit", "c.Verifier.IsGroupVerified, nil"},
 	},
 	{
 		"silent witnesses time out", "short-rollback", simulation.Linearizability,

@@ -31,6 +31,7 @@ type Verifier struct {
 	*survey
 	isVerified         atomic.Bool
 	reportedGatewayIDs sync.Map
+	surveyedGroupIDs   sync.Map
 	getStartTime       func() time.Time // that of its first call
 }
 
@@ -41,6 +42,28 @@ func NewVerifier(options Options) *Verifier {
 
 // IsVerified reports whether the node may serve the groups that lack no recorded position.
 func (v *Verifier) IsVerified() bool { return v.isVerified.Load() }
+
+// IsGroupVerified also requires the newest positions of a group whose replica the node has got since its verification.
+// That replica may be a copy of restored ones.
+func (v *Verifier) IsGroupVerified(groupID uint32) bool {
+	return v.IsVerified() && v.checkSurvey(groupID)
+}
+
+// checkSurvey reports whether the group's survey has ever been complete, so a later change of witnesses blocks nothing.
+func (v *Verifier) checkSurvey(groupID uint32) bool {
+	_, isSurveyed := v.surveyedGroupIDs.Load(groupID)
+	if !isSurveyed && v.isComplete(v.Maps.Get(), groupID) {
+		v.surveyedGroupIDs.Store(groupID, true)
+		return true
+	}
+	return isSurveyed
+}
+
+func (v *Verifier) checkSurveys() {
+	for _, groupID := range v.listLocalGroups(v.Maps.Get()) {
+		v.checkSurvey(groupID)
+	}
+}
 
 // RecordReport takes the positions of a gateway, by group id.
 func (v *Verifier) RecordReport(gatewayID uint32, positions map[uint32]*wire.CommitPosition) {
@@ -80,6 +103,7 @@ func (v *Verifier) VerifyHistory(ctx context.Context) {
 			return
 		}
 	}
+	v.checkSurveys()
 	v.isVerified.Store(true)
 }
 
@@ -88,6 +112,9 @@ func (v *Verifier) FollowWitnesses(ctx context.Context) {
 	for delay := time.Duration(0); v.Runtime.Sleep(ctx, delay); {
 		v.requestPositions()
 		v.reportSilentWitnesses(!v.IsVerified() && v.getUptime() > problemDelay)
+		if v.IsVerified() {
+			v.checkSurveys()
+		}
 		delay = pollInterval
 		if !v.IsVerified() && v.getUptime() < problemDelay {
 			delay = retryDelay

@@ -145,3 +145,20 @@ func TestSkippedWitnessStillCountsWhenItReturns(t *testing.T) {
 		require.Len(t, n.ledger.ListUnverified(), 1)
 	})
 }
+
+func TestVerifiedNodeServesALaterGroupOnlyWithItsPositions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var group *wire.Group
+		n := startNode(t, func(current *clustermap.Map) { group, current.Groups = current.Groups[testGroupID], nil })
+		time.Sleep(time.Minute)
+		next := *n.Maps.Get()
+		next.Epoch, next.Groups = next.Epoch+1, map[uint32]*wire.Group{testGroupID: group}
+		n.Maps.Publish(&next)
+		for _, nodeID := range []uint32{11, 12} {
+			require.True(t, n.IsVerified())
+			require.False(t, n.IsGroupVerified(testGroupID), "before node %d answers", nodeID)
+			n.setResponse(nodeID, nil)
+		}
+		require.True(t, n.IsGroupVerified(testGroupID))
+	})
+}

@@ -88,7 +88,7 @@ func TestDivergedLookupKeepsTheOtherRefusals(t *testing.T) {
 				fetch(request, done)
 			}
 		},
-		"unverified history": func(h *harness) { h.service.options.IsHistoryVerified = func() bool { return false } },
+		"unverified history": func(h *harness) { h.service.options.IsHistoryVerified = func(uint32) bool { return false } },
 		"rollback": func(h *harness) {
 			h.service.RecordWitnessedCommit(firstGroup, &wire.CommitPosition{Term: 9, Index: 1 << 20})
 		},

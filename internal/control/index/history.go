@@ -9,7 +9,7 @@ import (
 )
 
 // checkControlHistory refuses requests while the node may run on restored or newly initialized disks.
-func (s *Service) checkControlHistory() error {
+func (s *Service) checkControlHistory(groupID uint32) error {
 	current := s.options.Maps.Get()
 	if err := current.CheckHistory(); err != nil {
 		return rpc.Errorf(rpc.CodeUnavailable, "%v", err)
@@ -17,13 +17,13 @@ func (s *Service) checkControlHistory() error {
 	if len(current.PlacementGroups) == 0 {
 		return nil // A cluster can be administered before it has storage nodes.
 	}
-	return s.checkVerification()
+	return s.checkVerification(groupID)
 }
 
 // getTenantGroup is getLedGroup for requests of tenants. A map without a placement may come from a repeated initialization.
 func (s *Service) getTenantGroup(groupID uint32) (*group, *consensus.Status, error) {
 	g, status, err := s.getLedGroup(groupID)
-	return g, status, cmp.Or(err, s.checkVerification())
+	return g, status, cmp.Or(err, s.checkVerification(groupID))
 }
 
 // getVerifiedGroup is getTenantGroup for a request that relies on the leader's state alone.
@@ -39,8 +39,8 @@ func newDivergenceError(groupID uint32) error {
 	return rpc.Errorf(rpc.CodeUnavailable, "the replicas of group %d differ or await their first scrub, and no second voter confirms the leader's", groupID)
 }
 
-func (s *Service) checkVerification() error {
-	if s.options.IsHistoryVerified != nil && !s.options.IsHistoryVerified() {
+func (s *Service) checkVerification(groupID uint32) error {
+	if s.options.IsHistoryVerified != nil && !s.options.IsHistoryVerified(groupID) {
 		return rpc.Errorf(rpc.CodeUnavailable, "the storage nodes have not yet confirmed the history of the control layer")
 	}
 	return nil

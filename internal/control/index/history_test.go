@@ -37,7 +37,7 @@ func TestGroupWithoutThePublishedFloorRefusesRequestsAndFences(t *testing.T) {
 
 func TestUnverifiedNodeRefusesRequests(t *testing.T) {
 	h := newHarness(t)
-	h.service.options.IsHistoryVerified = func() bool { return false }
+	h.service.options.IsHistoryVerified = func(uint32) bool { return false }
 	h.requireRequestsRefused("not yet confirmed")
 }
 

@@ -86,7 +86,7 @@ func serveScan[R any](s *Service, groupID uint32, reply func(*R, error), read fu
 		return
 	}
 	// A refusal before the barrier costs the group's leader nothing.
-	if err := cmp.Or(s.checkControlHistory(), g.checkOwnership(), s.scanWorkers.checkCapacity()); err != nil {
+	if err := cmp.Or(s.checkControlHistory(groupID), g.checkOwnership(), s.scanWorkers.checkCapacity()); err != nil {
 		reply(nil, err)
 		return
 	}

@@ -46,8 +46,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// ReadLocalClocks has the monotonic time of Runtime. The default also takes the wall clock from there.
 	ReadLocalClocks func() clocks.Local
-	// IsHistoryVerified reports whether the node is known not to run on the disks of an older control layer.
-	IsHistoryVerified func() bool
+	// IsHistoryVerified reports whether the node has the evidence against an older copy of the group.
+	IsHistoryVerified func(groupID uint32) bool
 	// RecordCommit saves position outside the control nodes without blocking, and then calls done.
 	RecordCommit func(groupID uint32, position *wire.CommitPosition, done func())
 	// Budget learns the latency of lookups and commits, and slows sweeps, moves and the migration.
@@ -238,7 +238,7 @@ func (s *Service) getLedGroup(groupID uint32) (*group, *consensus.Status, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	return g, status, cmp.Or(s.checkControlHistory(), g.checkEvidence(g.getEvidence()), g.checkOwnership())
+	return g, status, cmp.Or(s.checkControlHistory(groupID), g.checkEvidence(g.getEvidence()), g.checkOwnership())
 }
 
 // getLedGroupUnchecked returns a group whose replica on this node is a serving leader, and that status.
