@@ -164,6 +164,9 @@ func TestProxiesStreamBothDirections(t *testing.T) {
 		}()
 		request := newRequest(t, "", "PUT", "/v1/keys/k", "")
 		request.Body, request.GetBody, request.ContentLength = reader, nil, prefixSize+1
+		if strings.HasSuffix(t.Name(), "/haproxy.cfg") { // nginx refuses a chunked request.
+			request.ContentLength = -1
+		}
 		received, err := proxy.startRequest(request)
 		require.NoError(t, err)
 		defer received.Body.Close()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/platform/eventloop"
@@ -206,4 +207,16 @@ func BenchmarkUncontendedGet(b *testing.B) {
 		scheduler.RecordLookup(1, time.Millisecond, now)
 		lease.Release()
 	}
+}
+
+func TestRefusalRateIsBoundedBelowTheMaximumWaiterCount(t *testing.T) {
+	const refusalBurst = 10
+	scheduler, _ := startScheduler(t)
+	scheduler.refusals = rate.NewLimiter(0, refusalBurst)
+	require.False(t, scheduler.shouldShed(sheddingWaiterCount-1))
+	for range refusalBurst {
+		require.True(t, scheduler.shouldShed(sheddingWaiterCount))
+	}
+	require.False(t, scheduler.shouldShed(maxWaiterCount-1))
+	require.True(t, scheduler.shouldShed(maxWaiterCount))
 }

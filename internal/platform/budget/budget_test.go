@@ -51,7 +51,7 @@ func TestShareFallsToTheMinimumAndRecovers(t *testing.T) {
 	node.serveWithoutWork(2 * time.Millisecond)
 	require.InDelta(t, 1, node.runWorkAt(20, 2200*time.Microsecond), 0)
 	require.InDelta(t, MinShare, node.runWorkAt(10, 20*time.Millisecond), 0)
-	require.InDelta(t, 1, node.runWorkAt(20, 2*time.Millisecond), 0)
+	require.InDelta(t, 1, node.runWorkAt(16, 2*time.Millisecond), 0)
 	node.serveWithoutWork(50 * time.Millisecond)
 	require.InDelta(t, 1, node.runWorkAt(20, 50*time.Millisecond), 0, "latency that background work did not cause")
 }
