@@ -93,7 +93,7 @@ Fields that the format does not know pass through as protobuf. A placement prefi
 
 ## The migration
 
-A group that has ever had a head starts it in the entry that raises its level to 3. Its leader then proposes steps of 250 keys, at least 25 ms after the last was applied. The progress is in the ownership record.
+A group that has ever had a head starts it in the entry that raises its level to 3. Its leader then proposes steps of 50 keys, at least 25 ms after the last was applied. The progress is in the ownership record.
 
 | a step names | result |
 |---|---|
@@ -106,15 +106,18 @@ A group that has ever had a head starts it in the entry that raises its level to
   a step even when it cannot apply commands. Reading that code also showed that a skipped entry which raises the level left an outdated ownership marked as known.
   My first fix declared it unknown, which would have lost a readable record of the ranges. It is now applied too.
 
-`experiments/large-index/measure-migration.sh` fills 600,000 keys with 33871786, and sends 4,000 requests/s to the new release, with all 7 nodes on 3 cores. A SIGKILL of all control nodes interrupts the migration, which resumed.
+`experiments/large-index/measure-migration.sh` fills a cluster with 33871786, here with 600,000 keys, and sends 4,000 requests/s to the new release, with all 7 nodes on 3 cores. A SIGKILL of all control nodes interrupts the migration, which resumed.
 No answer was wrong, no request failed, and the generator used 0.3 cores. Steal time was 1 to 2%. Each figure is one run of 8 s, in order, so the caches are warmer in the later ones.
 
 | | get p99, ms | put p99, ms | control cores |
 |---|---|---|---|
 | at a fixed 10,000 keys/s; the first run includes the reconciliation after the start | 19.6, 8.0, 7.0 | 256, 38, 36 | 1.15, 0.77, 0.51 |
 | afterwards | 4.8, 5.2, 5.5 | 36, 36, 38 | 0.33, 0.29, 0.27 |
+| again, with the [background budget](background-budget.md) | 8.3, 6.6, 7.5, 6.5 | 44, 39, 40, 39 | 0.73, 0.61, 0.74, 0.56 |
+| afterwards | 3.5, 3.4, 6.4 | 35, 34, 41 | 0.35, 0.29, 0.28 |
 
-That disturbs gets, so the [background budget](background-budget.md) now lengthens the pause, up to 32 times. A group of 133 million keys then needs from 4 hours to 5 days (calculated).
+I expected the budget to remove the disturbance of gets. It did not react to so small a rise: the rate stayed near 9,000 keys/s. It remains as a guard, and may lengthen the pause up to 32 times.
+The default is now 2,000 keys/s, so a group of 133 million keys needs at least 18 hours (calculated). Its effect on gets was not measured.
 
 A third of the simulation's seeds start at level 2, upgrade under faults, and migrate one key per second. 60 such seeds passed. Two planted defects are caught: a skipped key, and a step that drops a reference (I4).
 These seeds omit the fault that damages log entries: two failed with it, as they must, because entries below level 3 have no checksum.

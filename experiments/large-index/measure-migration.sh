@@ -6,7 +6,7 @@ set -euo pipefail
 old_binary=$1 new_binary=$2
 export CERTKV_CLUSTER_DIR=$3
 workload=$3.json
-sed 's/"key_count": 300000/"key_count": 600000/; s/"tenant_count": 4000/"tenant_count": 200/' "$(dirname "$0")/workload.json" >"$workload"
+sed 's/"key_count": 300000/"key_count": 150000/; s/"tenant_count": 4000/"tenant_count": 200/' "$(dirname "$0")/workload.json" >"$workload"
 trap '"$new_binary" cluster down; rm -r "$CERTKV_CLUSTER_DIR" "$workload"' EXIT
 
 start_cluster() { taskset -c "$SERVER_CORES" "$1" cluster up --detach "${@:2}" >/dev/null; }

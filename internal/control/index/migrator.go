@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	defaultMigratedKeysPerSecond = 10_000
+	defaultMigratedKeysPerSecond = 2_000
 	// Each replica reads a step's heads while it applies it, so the steps are small and frequent.
 	migrationStepsPerSecond = 40
 )
