@@ -65,6 +65,20 @@ func (v *Verifier) checkSurveys() {
 	}
 }
 
+// forgetRemovedGroups makes a group that returns to this node need a new survey.
+func (v *Verifier) forgetRemovedGroups() {
+	for key := range v.answers.Range {
+		if !v.Replicas.HasReplica(key.(answer).groupID) {
+			v.answers.Delete(key)
+		}
+	}
+	for groupID := range v.surveyedGroupIDs.Range {
+		if !v.Replicas.HasReplica(groupID.(uint32)) {
+			v.surveyedGroupIDs.Delete(groupID)
+		}
+	}
+}
+
 // RecordReport takes the positions of a gateway, by group id.
 func (v *Verifier) RecordReport(gatewayID uint32, positions map[uint32]*wire.CommitPosition) {
 	for groupID, position := range positions {
@@ -110,6 +124,7 @@ func (v *Verifier) VerifyHistory(ctx context.Context) {
 // FollowWitnesses reads their positions until ctx ends. It continues on a verified node, because a witness may have been down.
 func (v *Verifier) FollowWitnesses(ctx context.Context) {
 	for delay := time.Duration(0); v.Runtime.Sleep(ctx, delay); {
+		v.forgetRemovedGroups()
 		v.requestPositions()
 		v.reportSilentWitnesses(!v.IsVerified() && v.getUptime() > problemDelay)
 		if v.IsVerified() {

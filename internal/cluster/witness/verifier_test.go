@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,12 +29,15 @@ const (
 type testNode struct {
 	*Verifier
 	ledger    *Ledger
+	isEmpty   atomic.Bool
 	responses sync.Map // to wire.ListCommits, by node id
 }
 
-func (*testNode) HasReplica(groupID uint32) bool { return groupID == testGroupID }
-func (*testNode) IsCaughtUp(uint32) bool         { return true }
-func (n *testNode) FindLedger(uint32) *Ledger    { return n.ledger }
+func (n *testNode) HasReplica(groupID uint32) bool {
+	return groupID == testGroupID && !n.isEmpty.Load()
+}
+func (*testNode) IsCaughtUp(uint32) bool      { return true }
+func (n *testNode) FindLedger(uint32) *Ledger { return n.ledger }
 
 func (*testNode) HasCommits(_ uint32, positions ...*wire.CommitPosition) bool {
 	return len(positions) == 0
@@ -160,5 +164,11 @@ func TestVerifiedNodeServesALaterGroupOnlyWithItsPositions(t *testing.T) {
 			n.setResponse(nodeID, nil)
 		}
 		require.True(t, n.IsGroupVerified(testGroupID))
+
+		n.responses.Clear()
+		n.isEmpty.Store(true)
+		time.Sleep(time.Minute)
+		n.isEmpty.Store(false)
+		require.False(t, n.IsGroupVerified(testGroupID), "the group has left and returned")
 	})
 }
