@@ -13,20 +13,32 @@ type OverloadReporter interface {
 	GetAcceptRate() int
 }
 
+// Beyond maxWaitingHandshakes, the server reads handshakeAcceptRate new connections per second and core.
+const maxWaitingHandshakes, handshakeAcceptRate = 64, 200
+
 var tokenSeed = maphash.MakeSeed()
 
 func (s *Server) newAcceptor() *socket.LimitedAcceptor {
-	reporter, canReport := s.handler.(OverloadReporter)
 	return socket.NewLimitedAcceptor(s.listener, socket.AcceptLimit{
-		GetRate: func() int {
-			if !canReport || s.isDraining.Load() {
-				return 0
-			}
-			return reporter.GetAcceptRate()
-		},
+		GetRate:    func() int { return s.getAcceptRate(s.poller.CountWaitingHandshakes()) },
 		CountSpare: func() int { return s.poller.CountSpareConnections(maxConnections) },
 		Classify:   classifyRequest,
 	})
+}
+
+// getAcceptRate also defers connections while handshakes wait. Otherwise the acceptor falls behind the kernel's queue,
+// and every handshake is with a client that has timed out there.
+func (s *Server) getAcceptRate(waitingHandshakeCount int) int {
+	if s.isDraining.Load() {
+		return 0
+	}
+	if waitingHandshakeCount > maxWaitingHandshakes {
+		return handshakeAcceptRate
+	}
+	if reporter, canReport := s.handler.(OverloadReporter); canReport {
+		return reporter.GetAcceptRate()
+	}
+	return 0
 }
 
 // classifyRequest gives each bearer token a class, and the requests without one, such as health checks, another.

@@ -14,7 +14,7 @@ import (
 const (
 	deferralInterval = 10 * time.Millisecond
 	// At most this many connections per second and core leave the kernel's queue while some are deferred.
-	maxRatePerCore = 4000
+	maxRatePerCore = 10_000
 	// The connections whose clients have left are closed this often.
 	hangupCheckInterval = 100 * time.Millisecond
 	// After maxDeferral, a connection is passed on at any load, so that its request is answered in time,

@@ -50,6 +50,13 @@ func (s *handshakeSlots) acquire(isAnswered bool, deadline time.Time) bool {
 	}
 }
 
+// CountWaitingHandshakes returns the number of TLS handshakes that wait for their first slot.
+func (p *Poller) CountWaitingHandshakes() int {
+	p.handshakeSlots.mutex.Lock()
+	defer p.handshakeSlots.mutex.Unlock()
+	return p.handshakeSlots.newWaiters.Len()
+}
+
 func (s *handshakeSlots) release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
