@@ -47,7 +47,7 @@ So 70% of the first saturation was 90 to 97% of the real one. The survey now run
 | B: windows, newest first, deferred connections | 52 / 57% | 59 / 50% | 0 to 5% |
 | C: B, but the oldest request that can still be in time starts | 54 / 54% | about 55 / 30% | 8 to 10% |
 | D: C, with ages counted from the arrival, and the acceptor's rates from elapsed time | 71 / 71% | 59 / 37% | 0% |
-| **E: D, with 2.5 instead of 1.5 latencies as the margin, and fewer accepts** | see below | 63 / 55% | 5% |
+| **E: D, with 2.5 instead of 1.5 latencies as the margin, and fewer accepts** | 72 / 66%; 66 / 54% | 63 / 55%; after the warm-up of 15 s, 73 / 76% | 0 to 5% |
 
 - **A was my main wrong guess.** I expected 15 µs for a refusal. With 15,000 cold connections it costs 48 µs, of which 20 are in the kernel, against 140 µs for an uncached get. 35,000 refusals/s took most of the cores, and once sustained themselves at 70% load.
 - **B ends timeouts too late.** Newest first lets the whole old backlog time out, and those clients then wait for new connections.
@@ -57,6 +57,9 @@ So 70% of the first saturation was 90 to 97% of the real one. The survey now run
 **The backlog is read, unlike the prototype's.** An unread request has no tenant but that of its connection's last request, which is wrong behind a proxy, and no group or timeout.
 What costs is the turnover, not the reading: a request that is held for 4.5 s is read once in either design. Only new connections wait unread, and a peek finds their tokens.
 They are accepted, at 38 µs each, because a short kernel queue would lock out health checks and light tenants too.
+
+**Reading has a price for cached gets, which I found late.** A request that waits needs a coroutine, a timer and cold memory: 45 µs instead of 28. While every request passed the backlog,
+goodput was 59 / 53%, which is below the 70% that followed, so the backlog never ended. At high rates new requests now overtake it: 81 / 80%. Starting its newest waiter then gave 86 / 87%.
 
 ## The window
 
@@ -82,19 +85,43 @@ Each rule alone, by what the model's tests show without it:
 
 ## Results
 
-| script or workload | before | after |
+Each figure is one run, unless two are given. Steal time was 0 to 1% unless stated. Every recorded history passed; cached gets record none.
+
+| workload | clients | goodput at 2 / 4 times saturation | recovery, s | target |
+|---|---|--:|--:|---|
+| cached gets | 15 s timeout | 86 / 87% | 0 / 0 | met |
+| uncached gets | | 80 / 81% | 2 / 0 | **missed** (85%) |
+| puts | | 104 / 111% | 0 / 0 | met; saturation rose by 20% during the run |
+| 1 MiB gets (design C; steal 3%) | | 130 / 109% | 0 / 0 | met |
+| 1 MiB puts (steal 5%) | | 91 / 101% | 4 / 6 | recovery **missed** |
+| uncached gets | 1 s, 3 attempts | 72 / 66%; 66 / 54% | 4 / 3; over 7 | **missed** (70%, 3 s). In the second run, the load afterwards was 82% of the later saturation. |
+| puts | | 73 / 76% | 1 / 1 | met |
+| uncached gets (steal 8%) | the same, with `X-Timeout-Ms` | 56 / 57% | 2 / 1 | **missed**: each refusal costs more than a deferred connection |
+| behind HAProxy, 1 server core | 15 s timeout | 73 / 64% | 0 / 0 | **missed**; saturation varied by half |
+| behind nginx, 1 server core (steal up to 20%) | | 84 / 83% | 0 / over 7 | **missed**; the same |
+| HTTPS, 2 server cores | 700 ms, 3 attempts | 3 / 0% | over 7 | **missed** |
+
+A light tenant with 50 requests/s lost 1 request in all direct runs together, and up to 11 of about 250 in a phase behind the proxies.
+
+**Over HTTPS, blind retries still collapse.** The first backlog outlasts the 700 ms, all connections are lost, and 12,000 clients begin handshakes. At first goodput stayed 0 even after the load fell to 1,024 closed-loop clients,
+because every handshake was with a client that had timed out in the kernel's queue. Waiting handshakes now defer connections too, and that load is served within 3 s. At 70% load the generator's own handshakes
+then filled its 4 cores, so that run does not show what the gateway can do.
+
+| script | before | after |
 |---|--:|--:|
 | `overload_outlasts_spike`: goodput in the spike; recovery | 0; never | 55%; 1 s |
-| 1 MiB gets, 15 s timeout, at 2 / 4 times saturation (design C) | | 130 / 109% |
-| 1 MiB puts | | 91 / 101% |
-| a light tenant beside the floods of all the surveys | | 1 request lost, of about 400 in each phase |
+| the same with a pause of 2 s | never | 1 s |
 | `stalled_group_blocks_gateway`: the other group's failures; the cut group's longest request | 28 to 32%; 7 s | 0; 0.56 s |
+| `slow_leader_delays_all_groups`, together with the leader's handover, on busy cores: median get | 40 ms | 4.2 to 4.5 ms |
 | `distant_leader_limits_tenants`: median get | 700 to 1,250 ms | 4 ms |
-| `starved_gateway_fails_late`: longest reply | over 9 s | 6.1 s |
+| `starved_gateway_fails_late`, on busy cores: longest reply | over 9 s | 6.1 s |
+
+**The cost at normal load is 2.5% of the servers' CPU, and 5% of the gateway's.** b4161851 and eba04c18 ran at once on the same 3 cores, each with 8,000 mixed requests/s, for four periods of 8 s.
+Per request, the gateway took 41.4 µs (40.2 to 42.7) against 39.3 (38.3 to 40.7), the control nodes 46.0 against 45.5, and the storage nodes 18.5 against 18.5. I did not divide that among the rules.
 
 ## What remains
 
-- Blind retries of puts miss the 70%, and recover slowly if the load stays near capacity: timeouts and new connections take about a quarter of the cores.
+- With blind retries, an overload sustains itself while the load stays above about 75% of the capacity: timeouts and new connections take about a quarter of the cores.
 - After an overload of large puts, the spare capacity serves old requests for 4 to 6 s, and some new ones are late meanwhile.
 - More than 64 closed-loop clients whose queue lasts over about 0.7 s look like an overload, so some of their requests get 503 after 4.5 s.
 - Over HTTPS, deferred connections share one class, so a light tenant's new connections wait with a flood's.
