@@ -31,11 +31,11 @@ type RecordAudit interface {
 func (r *Replica) tickRebuild() {
 	s, voters := &r.scrub, r.Status().Membership.ListVoters()
 	if s.scannedIndex != 0 {
-		s.rebuildTick = max(s.rebuildTick, s.tickCount+digestTimeoutTicks) + 1 + r.getDigestTimeoutFactor()
+		s.rebuildTick = max(s.rebuildTick, s.tickCount+digestTimeoutTicks) + 1 + digestTimeoutFactor
 		return
 	}
 	index := s.digests.getOwnDigest().Index
-	isDue := s.tickCount >= s.rebuildTick || !slices.ContainsFunc(voters, func(id uint64) bool { return s.digests.latest[id].Index < index })
+	isDue := s.tickCount >= s.rebuildTick && !r.awaitsSlowVoter() || !slices.ContainsFunc(voters, func(id uint64) bool { return s.digests.latest[id].Index < index })
 	if isDue && index != s.rebuiltIndex && s.digests.needsRebuild(voters) && r.proposeScrub(rebuildEntry) {
 		s.rebuiltIndex = index
 	}

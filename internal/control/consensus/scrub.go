@@ -36,6 +36,8 @@ type scrubState struct {
 	digests        digestTable
 	canConfirmCopy bool // at the last tick
 	snapshotGate   snapshotGate
+	periodicTick   uint64 // the dueTick that the last scrub entry set
+	slowDigestTick uint64 // when a voter with the smallest budget has finished the last scan
 	rebuildTick    uint64 // when this replica, if it leads, proposes a rebuild
 	rebuiltIndex   uint64 // the last rebuild entry, or the scrub for which this replica proposed one
 	isReplacing    bool   // the store was set aside, and no snapshot is installed yet
@@ -75,7 +77,12 @@ func (r *Replica) tickScrub() {
 	r.tickSnapshotGate()
 	r.scheduleConfirmation()
 	r.tickRebuild()
-	if s.tickCount >= s.dueTick && s.scannedIndex == 0 && !s.snapshotGate.isWaiting && r.outgoing == nil {
+	if s.scannedIndex != 0 {
+		s.slowDigestTick = max(s.slowDigestTick, s.tickCount) + uint64(r.host.options.Budget.GetMaxSlowdown())
+	}
+	// A periodic scrub would supersede the scan of a slow voter every time.
+	isDue := s.tickCount >= s.dueTick && (s.dueTick != s.periodicTick || !r.awaitsSlowVoter())
+	if isDue && s.scannedIndex == 0 && !s.snapshotGate.isWaiting && r.outgoing == nil {
 		r.proposeDueScrub()
 	}
 	if s.tickCount%scrubRepeatTicks == 0 {
@@ -119,6 +126,11 @@ func (r *Replica) hasLateVoter() bool {
 	})
 }
 
+// awaitsSlowVoter reports a late voter that may still be scanning, with a smaller budget than this replica had.
+func (r *Replica) awaitsSlowVoter() bool {
+	return r.scrub.tickCount < r.scrub.slowDigestTick && r.hasLateVoter()
+}
+
 func (r *Replica) proposeScrub(entry string) (isAppended bool) {
 	if !r.Status().IsServingLeader || r.node.Propose([]byte(entry), func(any, error) {}) != nil {
 		return false
@@ -141,6 +153,7 @@ func (r *Replica) startScrub(entry protocol.Committed) {
 	}
 	superseded := s.pending
 	s.pending, s.scannedIndex, s.dueTick = scan, entry.Index, s.tickCount+scrubIntervalTicks
+	s.periodicTick, s.slowDigestTick = s.dueTick, 0
 	r.host.mutex.Unlock()
 	superseded.close()
 	r.scrubTask.Schedule(0)

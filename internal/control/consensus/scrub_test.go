@@ -226,9 +226,32 @@ func TestSnapshotWaitsForAVoterWithTheSmallestBudget(t *testing.T) {
 	}
 	c.overwriteRecord(leader)
 	c.replaceDisk(replaced, nil)
-	simulator.RunFor(4 * time.Minute)
+	simulator.RunFor(6 * time.Minute)
 	require.Equal(t, []uint32{slow}, c.getReplica(leader).GetDamage().ConflictingNodes)
 	require.Zero(t, c.getState(replaced).count)
+}
+
+func TestSnapshotGateRepeatsItsScrubForAVoterThatRestarted(t *testing.T) {
+	t.Parallel()
+	const stepDuration = 5 * time.Second
+	c, simulator := newScrubCluster(t, 5, func(options *consensus.Options) { options.Budget = &budget.Budget{} })
+	others := c.listOthers(c.waitForLeader(testGroup))
+	hasRestarted := false
+	simulator.TaskDelay = func(nodeID uint32, name string) time.Duration {
+		switch {
+		case name != "scrub":
+			return 0
+		case slices.Contains(others, nodeID) && !hasRestarted:
+			return time.Hour
+		}
+		return stepDuration
+	}
+	c.replaceDisk(others[0], nil)
+	simulator.RunFor(4 * stepDuration)
+	hasRestarted = true
+	c.crash(others[1])
+	c.start(others[1])
+	require.True(t, simulator.RunUntil(40*stepDuration, func() bool { return c.getState(others[0]).count > 0 }))
 }
 
 func TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica(t *testing.T) {

@@ -5,10 +5,12 @@ import "slices"
 const (
 	// snapshotPermitTicks is how long one scrub permits snapshots to start.
 	snapshotPermitTicks = 100
-	// A leader waits for a second digest for digestTimeoutTicks, plus digestTimeoutFactor times what its own scan
-	// would take with the smallest budget.
+	// A leader waits for a second digest for digestTimeoutTicks, plus digestTimeoutFactor times its own scan.
 	digestTimeoutTicks  = 20
 	digestTimeoutFactor = 3
+	// A voter without a digest may have restarted, or have a smaller budget. So the scrub is repeated with a timeout that is
+	// digestTimeoutGrowth times longer, until that allows for the smallest budget.
+	digestTimeoutGrowth = 4
 )
 
 // snapshotGate keeps a leader from copying a wrong state, which would then have the majority of digests. A snapshot
@@ -18,10 +20,11 @@ const (
 type snapshotGate struct {
 	permitEndTick uint64
 
-	isWaiting    bool
-	receiverID   uint64
-	appliedIndex uint64 // at the proposal of the scrub; 0 before it
-	deadlineTick uint64
+	isWaiting     bool
+	receiverID    uint64
+	appliedIndex  uint64 // at the proposal of the scrub; 0 before it
+	deadlineTick  uint64
+	timeoutFactor uint64 // the multiple of the leader's own scan
 }
 
 // admitSnapshot reports whether a snapshot may start now. It does not call the protocol, which retries every tick.
@@ -36,13 +39,9 @@ func (s *scrubState) admitSnapshot(receiverID uint64, voters []uint64) bool {
 		return true
 	}
 	if !gate.isWaiting {
-		*gate = snapshotGate{isWaiting: true, receiverID: receiverID, deadlineTick: s.tickCount + digestTimeoutTicks}
+		*gate = snapshotGate{isWaiting: true, receiverID: receiverID, deadlineTick: s.tickCount + digestTimeoutTicks, timeoutFactor: digestTimeoutFactor}
 	}
 	return false
-}
-
-func (r *Replica) getDigestTimeoutFactor() uint64 {
-	return uint64(digestTimeoutFactor * r.host.options.Budget.GetMaxSlowdown())
 }
 
 func (r *Replica) tickSnapshotGate() {
@@ -51,7 +50,7 @@ func (r *Replica) tickSnapshotGate() {
 		return
 	}
 	if s.scannedIndex != 0 {
-		gate.deadlineTick += 1 + r.getDigestTimeoutFactor()
+		gate.deadlineTick += 1 + gate.timeoutFactor
 	}
 	voters, hasTimedOut := r.Status().Membership.ListVoters(), s.tickCount >= gate.deadlineTick
 	available := filterVoters(voters, func(id uint64) bool { return id != gate.receiverID && r.node.IsResponsive(id) })
@@ -64,7 +63,11 @@ func (r *Replica) tickSnapshotGate() {
 		gate.isWaiting = !hasTimedOut // The scrub survives a re-election.
 	case s.digests.hasBetterSender(available):
 		r.node.HandOverLeadership()
-	case isConfirmed || hasAllDigests || hasTimedOut || len(available) <= len(voters)/2:
+	case isConfirmed || hasAllDigests || len(available) <= len(voters)/2:
+		*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks}
+	case hasTimedOut && float64(gate.timeoutFactor) < r.host.options.Budget.GetMaxSlowdown():
+		gate.appliedIndex, gate.deadlineTick, gate.timeoutFactor = 0, s.tickCount+digestTimeoutTicks, digestTimeoutGrowth*gate.timeoutFactor
+	case hasTimedOut:
 		*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks}
 	case gate.appliedIndex == 0 && r.proposeScrub(urgentScrubEntry):
 		gate.appliedIndex = r.Status().AppliedIndex

@@ -138,20 +138,21 @@ func (m *maintainer) sweep(clock clocks.Reading) error {
 		}
 		m.isSweeping.Store(false)
 		if err == nil && batch.HasMoreExpired {
-			m.task.Schedule(sweepInterval + m.computeSweepPause(priority, len(batch.Keys)))
+			m.task.Schedule(sweepInterval + m.group.computePause(priority, len(batch.Keys), sweepDurationPerKey))
 		} else if err == nil && batch.HasMorePurged {
-			m.task.Schedule(purgeInterval + m.computeSweepPause(priority, len(batch.Keys)))
+			m.task.Schedule(purgeInterval + m.group.computePause(priority, len(batch.Keys), sweepDurationPerKey))
 		}
 	})
 	return nil
 }
 
-// computeSweepPause returns by how much the budget delays the next sweep. Sweeps keep twice the rate of the group's writes,
-// so that a backlog shrinks even if every write expires.
-func (m *maintainer) computeSweepPause(priority budget.Priority, keyCount int) time.Duration {
-	pause := m.group.service.options.Budget.ComputePause(priority, time.Duration(keyCount)*sweepDurationPerKey, m.runtime.Now())
-	if _, writesPerSecond := m.group.load.getRates(); 2*writesPerSecond*pause.Seconds() > float64(keyCount) {
-		return time.Duration(float64(keyCount) / (2 * writesPerSecond) * float64(time.Second))
+// computePause returns by how much the budget delays a sweep or a move after keyCount keys. It leaves them time for twice the
+// rate of the group's writes, so that they finish even if every write adds to their work.
+func (g *group) computePause(priority budget.Priority, keyCount int, durationPerKey time.Duration) time.Duration {
+	options, duration := &g.service.options, time.Duration(keyCount)*durationPerKey
+	pause := options.Budget.ComputePause(priority, duration, options.Runtime.Now())
+	if _, writesPerSecond := g.load.getRates(); 2*writesPerSecond*(pause+duration).Seconds() > float64(keyCount) {
+		return max(time.Duration(float64(keyCount)/(2*writesPerSecond)*float64(time.Second))-duration, 0)
 	}
 	return pause
 }

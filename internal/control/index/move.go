@@ -12,8 +12,8 @@ import (
 	"github.com/corvane/certkv/internal/platform/budget"
 )
 
-// importDurationPerKey is the time for a key of a move at its full rate.
-const importDurationPerKey = 50 * time.Microsecond
+// exportDurationPerKey is the time for a key of a move at its full rate.
+const exportDurationPerKey = 50 * time.Microsecond
 
 // StepMove serves wire.StepMove.
 func (s *Service) StepMove(request *wire.StepMoveRequest, reply func(*wire.StepMoveResponse, error)) {
@@ -37,22 +37,9 @@ func (s *Service) StepMove(request *wire.StepMoveRequest, reply func(*wire.StepM
 			if state.IsPurging(response.GetProgress()) {
 				g.maintainer.task.Schedule(purgeInterval)
 			}
-			if pause := s.computeImportPause(request.Chunk); pause > 0 {
-				time.AfterFunc(pause, func() { reply(response, err) })
-			} else {
-				reply(response, err)
-			}
+			reply(response, err)
 		})
 	}})
-}
-
-// computeImportPause returns by how much the budget delays the next chunk. The change log is copied at full speed, because
-// writes wait for it.
-func (s *Service) computeImportPause(chunk *wire.MoveChunk) time.Duration {
-	if chunk == nil || !HasMoreHeads(chunk) {
-		return 0
-	}
-	return s.options.Budget.ComputePause(budget.Normal, time.Duration(len(chunk.Keys))*importDurationPerKey, s.options.Runtime.Now())
 }
 
 func checkMoveStep(step *wire.StepMoveRequest) error {
@@ -107,7 +94,22 @@ func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.M
 			g.committer.moveThrottle.recordExport(read.Ownership.Move.Span, chunk, s.options.Runtime.Now())
 		}
 		return chunk, err
-	}, reply)
+	}, func(chunk *wire.MoveChunk, err error) {
+		if pause := g.computeExportPause(chunk); pause > 0 {
+			time.AfterFunc(pause, func() { reply(chunk, err) })
+		} else {
+			reply(chunk, err)
+		}
+	})
+}
+
+// computeExportPause returns by how much the budget delays chunk. A move is urgent, because it has a timeout and its change
+// log grows meanwhile. That log is copied at full speed, because writes wait for it.
+func (g *group) computeExportPause(chunk *wire.MoveChunk) time.Duration {
+	if chunk == nil || !HasMoreHeads(chunk) {
+		return 0
+	}
+	return g.computePause(budget.Urgent, len(chunk.Keys), exportDurationPerKey)
 }
 
 // GetMove returns the newest move of a group that this node leads, or nil.

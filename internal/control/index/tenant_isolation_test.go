@@ -97,15 +97,18 @@ func TestSweepsKeepTwiceTheRateOfWrites(t *testing.T) {
 	h.loadBudget()
 	g := h.service.getGroup(firstGroup)
 	g.load.writesPerSecond = 10_000
-	require.Equal(t, 25*time.Millisecond, g.maintainer.computeSweepPause(budget.Normal, 500))
+	require.Equal(t, 25*time.Millisecond, 500*sweepDurationPerKey+g.computePause(budget.Normal, 500, sweepDurationPerKey))
 }
 
 func TestBudgetDelaysTheHeadsOfAMoveButNotItsChanges(t *testing.T) {
 	h := newHarness(t)
 	h.loadBudget()
-	keys := make([][]byte, 100)
-	require.Positive(t, h.service.computeImportPause(&wire.MoveChunk{Keys: keys, NextCursor: []byte{store.HeadPrefix}}))
-	require.Zero(t, h.service.computeImportPause(&wire.MoveChunk{Keys: keys, NextCursor: []byte{store.ChangePrefix}}))
+	g, keys := h.service.getGroup(firstGroup), make([][]byte, 100)
+	heads := &wire.MoveChunk{Keys: keys, NextCursor: []byte{store.HeadPrefix}}
+	require.Positive(t, g.computeExportPause(heads))
+	require.Zero(t, g.computeExportPause(&wire.MoveChunk{Keys: keys, NextCursor: []byte{store.ChangePrefix}}))
+	g.load.writesPerSecond = 10_000
+	require.Zero(t, g.computeExportPause(heads), "the copy must outrun a tenant that appends keys")
 }
 
 func TestSearchByHashPassesKeysThatAwaitTheSweeper(t *testing.T) {

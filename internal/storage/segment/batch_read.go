@@ -9,7 +9,6 @@ import (
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
-// journal/background-budget.md has the measurements behind these values.
 const (
 	// MaxBatchedBodyBytes is the size of the largest copy that ReadBatch reads. Beyond it, the call is a small part of the cost.
 	MaxBatchedBodyBytes = 32 << 10
