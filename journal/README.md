@@ -85,6 +85,8 @@ Each file records one design decision: the problem, every option with its number
 - [shared-scans](shared-scans.md): members that share reference scans
 - [restart-reconciliation](restart-reconciliation.md): reconciliation after a restart
 - [missing-bodies](missing-bodies.md): when a body counts as missing
+- [background-budget](background-budget.md): one budget for repair, snapshots, scrubs and sweeps
+- [live-nodes-declared-dead](live-nodes-declared-dead.md): why a large cluster replaced live storage nodes
 - [slow-nodes](slow-nodes.md): excluding slow storage nodes
 - [live-nodes-declared-dead](live-nodes-declared-dead.md): live storage nodes that were declared dead under load
 - [background-budget](background-budget.md): one budget for background work

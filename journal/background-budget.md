@@ -37,13 +37,14 @@ Today's bodies are scattered: a placement group has 1/128 of a segment's records
 
 ## The budget
 
-`platform/budget` has one share per node. It scales the byte rates of repair, compaction and the body scrub, the CPU time of scans, snapshots and index scrubs, and the pauses of sweeps and of a move's imports.
+`platform/budget` has one share per node. It scales the byte rates of repair, compaction and the body scrub, the CPU time of scans, snapshots and index scrubs, and the pauses of sweeps and of a move's exports.
 
 - It halves when a latency exceeds 1.25 times its baseline, or when under a quarter of the process's cores is idle. Otherwise it grows by a quarter, every 250 ms.
 - Work on a node with requests begins at the floor of 1/32. Repair keeps 20 MiB/s, for the target of 900 GB in 10 minutes, the body scrub its 1 MiB/s, and sweeps twice the group's write rate.
-- Urgent work keeps 1/8 and displaces the rest: last copies, reference lists, a diverged group's scrub, a tenant at its quota, and compaction on a filling disk.
+- Urgent work keeps 1/8 and displaces the rest: last copies, reference lists, a diverged group's scrub, range moves, a tenant at its quota, and compaction on a filling disk.
 - The index's own compactions are outside, because writes stall without them.
-- A follower may now scan 32 times more slowly than its leader. The snapshot gate would have timed out, and sent a state that nobody had confirmed. Its timeout now assumes the floor, and ends early once all digests have arrived.
+- A follower may now scan 32 times more slowly than its leader. The snapshot gate would have timed out, and sent a state that nobody had confirmed. It now repeats its scrub with a fourfold timeout until that allows for the floor, and ends early once all digests have arrived.
+  One long timeout, the first fix, made a snapshot wait for 97 scans after a voter's restart. A periodic scrub also waits for a slow voter; that rule has no test.
 
 `experiments/background-budget/measure_repair.py`, one run per row. Other work shared the disk and the host.
 
@@ -53,6 +54,21 @@ Today's bodies are scattered: a placement group has 1/128 of a segment's records
 | latency and the threads' wait for a core, against baselines (`core-wait.patch`) | 1/16 | 237,000; a second run failed too | 49, 666 ms | 20 s |
 | latency, and 15% idle | 1/32 | 0; but 8.6% in the script | 12, 28 ms | 39 s |
 | latency, and 20% idle | 1/32 | 0 | 41, 53 ms | 53 s |
+| latency, and 25% idle (chosen) | 1/32 | 281,000; 10% in the script | 21, 130 ms | 45 s |
+
+**The targets are missed.** Goodput no longer falls to 0 (its lowest second had 27,000 of 41,000), but only two of five runs with the idle signal failed no request, and a repair takes 9 to 12 times as long as when idle, not 3.
+Every return failed requests, from its first second: the two starting processes use a core-second, outside any budget. `node_loss_under_load.py` took 104 s in place of 41 s, on a machine without idle cores.
+
+What remains is mostly in the gateway. After a stall of 300 ms it holds 15,000 requests, and then serves about 30,000 a second, less than the offered 39,000, with all shares at their floor. One expiry run tipped like that before any key had expired.
+So these single runs do not rank the three thresholds. A quarter was chosen because the gateway saturates with 15 to 20% of the cores idle.
+
+| 400,000 keys, one run each | failed or late | get p99 before, during | keys removed per second |
+|---|--:|---|--:|
+| expiry, 20% idle | 3% | 63, 74 ms | 3,300 |
+| expiry, 15% idle | 0 | 22, 30 ms | 1,800 |
+| expiry, 25% idle; tipped before the expiry | 14% | 55, 503 ms | 2,100 |
+| purge without a budget (`measure_purge.py`) | 9,277 | 13, 13 ms | 6,700 |
+| purge, 25% idle | 0 | 13, 9 ms | 3,800 |
 
 ## Wrong guesses
 
@@ -60,7 +76,8 @@ Today's bodies are scattered: a placement group has 1/128 of a segment's records
   The wait for a core also lowered the shares in an idle cluster, whose repair took 7.2 s, because the work contends with itself.
 - That reference lists caused the first burst. They took 6% of a core, and the pulls 40%.
 - That the baseline may keep learning at the floor within seconds. It accepted the overload as normal, and the share rose to 9/16 while requests failed.
-- That a disk is filling when its filesystem is. Other programs had filled it, so compaction counted as urgent and took half a core during each return.
+- That a disk is filling when its filesystem is. Other programs had filled it, so compaction counted as urgent, which probably explains bursts of half a core during a return.
+- That a move can be slowed at its target, to the floor. That copied 620 keys a second, and never caught up with a tenant that appended 1,500. The source knows the rate of writes, and pauses now.
 
 ## Not built
 
