@@ -114,6 +114,7 @@ func (f *fakeControl) registerHandlers(server *rpc.Server) {
 			return nil, rpc.NewNotLeaderError(clustermap.RootGroupID, 0)
 		}
 		record := &wire.Node{Id: call.Peer.NodeID, Role: wire.Role_ROLE_STORAGE, Domain: call.Peer.Domain, Address: request.Address, Incarnation: request.Incarnation}
+		record.MaxFeatureLevel = request.MaxFeatureLevel
 		return &wire.RegisterResponse{RegisteredEpoch: f.publishDelta(&wire.MapDelta{Nodes: []*wire.Node{record}})}, nil
 	})
 	wire.Heartbeat.Handle(server, func(_ context.Context, call *rpc.Incoming, request *wire.HeartbeatRequest) (*wire.HeartbeatResponse, error) {
