@@ -107,7 +107,7 @@ A group that has ever had a head starts it in the entry that raises its level to
   My first fix declared it unknown, which would have lost a readable record of the ranges. It is now applied too.
 
 `experiments/large-index/measure-migration.sh` fills a cluster with 33871786, here with 600,000 keys, and sends 4,000 requests/s to the new release, with all 7 nodes on 3 cores. A SIGKILL of all control nodes interrupts the migration, which resumed.
-No answer was wrong, no request failed, and the generator used 0.3 cores. Steal time was 1 to 2%. Each figure is one run of 8 s, in order, so the caches are warmer in the later ones.
+No answer was wrong, no request failed, and the generator used 0.3 cores. Steal time was at most 2%. Each figure is one run of 8 s, in order, so the caches are warmer in the later ones.
 
 | | get p99, ms | put p99, ms | control cores |
 |---|---|---|---|
@@ -117,7 +117,8 @@ No answer was wrong, no request failed, and the generator used 0.3 cores. Steal 
 | afterwards | 3.5, 3.4, 6.4 | 35, 34, 41 | 0.35, 0.29, 0.28 |
 
 I expected the budget to remove the disturbance of gets. It did not react to so small a rise: the rate stayed near 9,000 keys/s. It remains as a guard, and may lengthen the pause up to 32 times.
-The default is now 2,000 keys/s, so a group of 133 million keys needs at least 18 hours (calculated). Its effect on gets was not measured.
+The default is now 2,000 keys/s, so a group of 133 million keys needs at least 18 hours (calculated).
+At that rate, with 150,000 keys, the p99 of gets was 4.7, 3.7, 4.0 and 3.4 ms during the migration, and 4.5, 3.2 and 3.4 ms after it. That of puts was 34 to 35 ms, and 37, 34 and 53 ms.
 
 A third of the simulation's seeds start at level 2, upgrade under faults, and migrate one key per second. 60 such seeds passed. Two planted defects are caught: a skipped key, and a step that drops a reference (I4).
 These seeds omit the fault that damages log entries: two failed with it, as they must, because entries below level 3 have no checksum.
