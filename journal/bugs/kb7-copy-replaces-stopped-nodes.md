@@ -20,6 +20,10 @@
 - A refused node exits. If it kept trying, a copy would join one domain per day.
 - When everything moves at once, the history cannot be confirmed before two domains have joined. So `allow-move` is a signed recovery command.
 - An independent model tester found two faults in the first version. 100 repetitions on restored disks took 100 epochs and overtook the newest disks; a repetition now proposes nothing there.
-  And a restored map refused running nodes that had moved since the backup; a contradicted history now has no limit, and its acceptance permits one move of every node.
+  And a restored map refused running nodes that had moved since the backup; a contradicted history now has no limit.
+- At first, the acceptance also permitted one move of every node. A copy then joined in three domains, and 30 of 30 acknowledged puts were lost with it (`copy_joins_after_accepted_rollback`).
+  The acceptance now permits nothing. That alone made two of three moved nodes exit, because it overtook their registrations, which wait 1.75 s for the process at the recorded address.
+  So it first waits up to 4 s until every storage node reports. A moved node that arrives later counts against the limit, and a refusal names `allow-move`.
+- **Remainder:** A copy that starts before the acceptance, while the originals are stopped, joins in every domain. The map has no evidence of which addresses are right.
 - **Cost:** Nodes whose IP address changes at every start need a DNS name. `cluster up` never changes the addresses of an existing cluster.
-- **Tests:** `TestStorageNodesMoveInOneDomainAtATimeUnlessAllowed`, `TestMovesThatARestoredRootGroupLacksAreNotRefused`.
+- **Tests:** `TestStorageNodesMoveInOneDomainAtATimeUnlessAllowed`, `TestMovesAreUnlimitedOnlyUntilARollbackIsAccepted`, `TestAcceptanceOfARollbackWaitsForRunningStorageNodes`.

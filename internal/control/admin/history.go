@@ -4,12 +4,21 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/platform/pace"
+)
+
+const (
+	// registrationTimeout covers a heartbeat, and the leader's wait for the process at the recorded address.
+	registrationTimeout      = 4 * routing.HeartbeatInterval
+	registrationPollInterval = routing.HeartbeatInterval / 10
 )
 
 const rollbackWarning = "The control layer continues from its current state. The puts, deletes, tenants and tokens that it lacks are lost: " +
@@ -67,12 +76,28 @@ func acceptRollback(c *call) (int, any, error) {
 		return http.StatusOK, response, nil
 	}
 	loss := &root.RecordLoss{IsRootLossAccepted: c.state.Map.CheckHistory() != nil}
+	if loss.IsRootLossAccepted {
+		c.waitForStorageNodes()
+	}
 	for _, group := range groups {
 		if group.IsRolledBack {
 			loss.RestoredGroupIds = append(loss.RestoredGroupIds, group.ID)
 		}
 	}
 	return http.StatusOK, response, c.propose(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: loss}})
+}
+
+// waitForStorageNodes lets running nodes register addresses that a restored root group lacks. The acceptance restores
+// the limit on moves, so a later registration can be refused.
+func (c *call) waitForStorageNodes() {
+	ctx, cancel := context.WithTimeout(c.Context(), min(registrationTimeout, c.leader.GetRemainingTime()/2))
+	defer cancel()
+	isSilent := func(node api.Node) bool { return node.Role == string(credentials.RoleStorage) && !node.IsReporting }
+	for slices.ContainsFunc(c.leader.BuildStatus().Nodes, isSilent) {
+		if !pace.Sleep(ctx, registrationPollInterval) {
+			return
+		}
+	}
 }
 
 // skipWitnesses needs to reach one voter of each group, which passes it on. It records nothing, so the next restart waits again.

@@ -64,7 +64,6 @@ func (t *transaction) acceptLostEntries(loss *RecordLoss) {
 	}
 	if loss.IsRootLossAccepted {
 		t.restartHistory()
-		t.allowForgottenMoves()
 	}
 }
 

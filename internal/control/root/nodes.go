@@ -90,7 +90,7 @@ func (t *transaction) updateNodes(command *UpdateNodes) error {
 		assignIfSet(&node.IsInMaintenance, command.IsInMaintenance)
 		assignIfSet(&node.CellId, command.CellId)
 		if command.AllowsMove {
-			t.allowMove(nodeID)
+			node.MoveAllowedUntilMs = t.Header.ClockMs + movePeriod.Milliseconds()
 		}
 	}
 	return nil

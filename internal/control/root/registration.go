@@ -58,19 +58,6 @@ func (t *transaction) mayBeCopy(current, request *wire.Node, directoryEpoch uint
 	return directoryEpoch != 0 && t.isOldDirectory(current, directoryEpoch)
 }
 
-func (t *transaction) allowMove(nodeID uint32) {
-	t.editNode(nodeID).MoveAllowedUntilMs = t.Header.ClockMs + movePeriod.Milliseconds()
-}
-
-// allowForgottenMoves lets the storage nodes that have moved in a lost history register where they run.
-func (t *transaction) allowForgottenMoves() {
-	for nodeID, node := range t.Map.Nodes {
-		if node.Role == wire.Role_ROLE_STORAGE && t.HasFeatureLevel(release.FeatureLevel3) {
-			t.allowMove(nodeID)
-		}
-	}
-}
-
 func (t *transaction) refuseMove(current, other *wire.Node) error {
 	remedy := "on an empty directory, or, if it is no copy, delete the file HISTORY in its directory"
 	if t.HasFeatureLevel(release.FeatureLevel3) {

@@ -84,7 +84,7 @@ func TestStorageNodesMoveInOneDomainAtATimeUnlessAllowed(t *testing.T) {
 	require.Error(t, registerNode(14, "copy", currentEpoch), "the permission has expired")
 }
 
-func TestMovesThatARestoredRootGroupLacksAreNotRefused(t *testing.T) {
+func TestMovesAreUnlimitedOnlyUntilARollbackIsAccepted(t *testing.T) {
 	f := newFixture(t)
 	f.branchID, f.featureLevel = 1, release.FeatureLevel3
 	registerMovedNodes := func(nodeIDs ...uint32) {
@@ -97,5 +97,14 @@ func TestMovesThatARestoredRootGroupLacksAreNotRefused(t *testing.T) {
 	f.apply(&Command_CheckHistory{&CheckHistory{NodeId: 11, Point: &wire.HistoryPoint{Epoch: 1000, BranchId: 2}}})
 	registerMovedNodes(11, 12)
 	f.apply(&Command_RecordLoss{&RecordLoss{IsRootLossAccepted: true}})
-	registerMovedNodes(13, 14)
+	require.Equal(t, "moved", f.getState().Map.Nodes[12].Address)
+
+	registerCopy := func(nodeID uint32) error {
+		registration := newRegistration(nodeID, 3)
+		registration.RegisterNode.Address = "copy"
+		return f.applyEntry(&Command{Kind: registration})[0]
+	}
+	require.NoError(t, registerCopy(11), "the first domain")
+	require.ErrorContains(t, registerCopy(12), "certkv node allow-move", "a node that moved before the acceptance")
+	require.ErrorContains(t, registerCopy(13), "certkv node allow-move", "a node that has not moved")
 }
