@@ -69,4 +69,5 @@ The command needs feature level 3, and does not enter a later recovery generatio
 
 A model tester let the root group replace a waiting voter by a spare that had kept running. The spare was verified for life, so as the leader it served the restored state.
 A node now serves each group only once its own survey of that group has been complete (`Verifier.IsGroupVerified`). A new replica therefore needs one answer of a voter, or two of witnesses, which it polls each second.
-Open: a verified node reports no silent witnesses, and ignores `skip-witnesses`. If a new group's witnesses are all silent, a voter must restart before the wait can be skipped.
+A review found that the report and the skip had stayed per process: one `skip-witnesses` exempted every later replica, and a verified node neither reported a wait nor accepted a skip.
+Both are now per group. A skip covers the replicas that wait when it arrives, and ends when the replica leaves the node.

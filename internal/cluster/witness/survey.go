@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -16,7 +15,7 @@ const (
 	pollInterval = time.Second
 	// voterDelay is how long a node prefers the witnesses to another voter, whose log may be behind.
 	voterDelay = 2 * time.Second
-	// problemDelay keeps an ordinary start out of the status.
+	// problemDelay keeps an ordinary start, or a new replica, out of the status.
 	problemDelay           = 5 * time.Second
 	problemWitnessesSilent = "witnesses_silent"
 )
@@ -28,9 +27,9 @@ const (
 // operator can end the wait.
 type survey struct {
 	Options
-	answers      sync.Map // the set of all answer values
-	pendingIDs   sync.Map // the nodes with a call in progress
-	isSkipped    atomic.Bool
+	answers      sync.Map         // the set of all answer values
+	pendingIDs   sync.Map         // the nodes with a call in progress
+	skippedIDs   sync.Map         // the groups whose wait an operator has ended
 	getWaitStart func() time.Time // that of its first call
 }
 
@@ -74,7 +73,8 @@ func (s *survey) hasQuorum(current *clustermap.Map, groupID uint32) bool {
 
 func (s *survey) isComplete(current *clustermap.Map, groupID uint32) bool {
 	hasAnswered := func(nodeID uint32) bool { return s.hasAnswered(groupID, nodeID) }
-	return s.hasQuorum(current, groupID) || s.isSkipped.Load() || slices.ContainsFunc(s.listOtherVoters(current, groupID), hasAnswered)
+	_, isSkipped := s.skippedIDs.Load(groupID)
+	return s.hasQuorum(current, groupID) || isSkipped || slices.ContainsFunc(s.listOtherVoters(current, groupID), hasAnswered)
 }
 
 func (s *survey) awaitsPositions() bool {
@@ -141,12 +141,12 @@ func (s *survey) ListCommits() *wire.WitnessedCommits {
 	return response
 }
 
-func (s *survey) reportSilentWitnesses(isWaiting bool) {
+func (s *survey) reportSilentWitnesses(waitingGroupIDs []uint32) {
 	current := s.Maps.Get()
 	var groupIDs []uint32
 	var names []string
-	for _, groupID := range s.listLocalGroups(current) {
-		if isWaiting && s.isRegistered(current) && !s.isComplete(current, groupID) {
+	for _, groupID := range waitingGroupIDs {
+		if s.isRegistered(current) && !s.isComplete(current, groupID) {
 			groupIDs = append(groupIDs, groupID)
 			for _, nodeID := range s.listSilentHolders(current, groupID) {
 				names = append(names, current.Nodes[nodeID].GetName())
@@ -158,6 +158,6 @@ func (s *survey) reportSilentWitnesses(isWaiting bool) {
 		return
 	}
 	slices.Sort(names)
-	s.Problems.Report(problemWitnessesSilent, fmt.Sprintf("it serves nothing, because the storage nodes %v, which witness the last writes of groups %v, "+
+	s.Problems.Report(problemWitnessesSilent, fmt.Sprintf("it refuses requests, because the storage nodes %v, which witness the last writes of groups %v, "+
 		"do not answer; start them, or if no control disk was restored, run `certkv group skip-witnesses`", slices.Compact(names), groupIDs))
 }

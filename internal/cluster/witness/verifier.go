@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -32,7 +33,8 @@ type Verifier struct {
 	isVerified         atomic.Bool
 	reportedGatewayIDs sync.Map
 	surveyedGroupIDs   sync.Map
-	getStartTime       func() time.Time // that of its first call
+	getStartTime       func() time.Time     // that of its first call
+	waitStartTimes     map[uint32]time.Time // by group id, used only by FollowWitnesses
 }
 
 // NewVerifier returns the verifier of a process that has just started.
@@ -65,6 +67,23 @@ func (v *Verifier) checkSurveys() {
 	}
 }
 
+func (v *Verifier) listUnverifiedGroups() []uint32 {
+	return slices.DeleteFunc(v.listLocalGroups(v.Maps.Get()), v.IsGroupVerified)
+}
+
+// updateWaitingGroups returns the groups that have been unverified for longer than problemDelay.
+func (v *Verifier) updateWaitingGroups() (overdueGroupIDs []uint32) {
+	now, startTimes := v.Runtime.Now(), map[uint32]time.Time{}
+	for _, groupID := range v.listUnverifiedGroups() {
+		startTimes[groupID] = cmp.Or(v.waitStartTimes[groupID], now)
+		if now.Sub(startTimes[groupID]) > problemDelay {
+			overdueGroupIDs = append(overdueGroupIDs, groupID)
+		}
+	}
+	v.waitStartTimes = startTimes
+	return overdueGroupIDs
+}
+
 // forgetRemovedGroups makes a group that returns to this node need a new survey.
 func (v *Verifier) forgetRemovedGroups() {
 	for key := range v.answers.Range {
@@ -72,9 +91,11 @@ func (v *Verifier) forgetRemovedGroups() {
 			v.answers.Delete(key)
 		}
 	}
-	for groupID := range v.surveyedGroupIDs.Range {
-		if !v.Replicas.HasReplica(groupID.(uint32)) {
-			v.surveyedGroupIDs.Delete(groupID)
+	for _, groupIDs := range []*sync.Map{&v.skippedIDs, &v.surveyedGroupIDs} {
+		for groupID := range groupIDs.Range {
+			if !v.Replicas.HasReplica(groupID.(uint32)) {
+				groupIDs.Delete(groupID)
+			}
 		}
 	}
 }
@@ -87,10 +108,11 @@ func (v *Verifier) RecordReport(gatewayID uint32, positions map[uint32]*wire.Com
 	v.reportedGatewayIDs.Store(gatewayID, true)
 }
 
-// SkipWitnesses ends the wait of an unverified node for silent witnesses. Their positions still count when they answer.
+// SkipWitnesses ends the wait of the node's current replicas for silent witnesses, whose positions still count when they
+// answer. A later replica waits again, because the operator has not vouched for the disks that it is copied from.
 func (v *Verifier) SkipWitnesses() {
-	if !v.IsVerified() {
-		v.isSkipped.Store(true)
+	for _, groupID := range v.listUnverifiedGroups() {
+		v.skippedIDs.Store(groupID, true)
 	}
 }
 
@@ -126,10 +148,7 @@ func (v *Verifier) FollowWitnesses(ctx context.Context) {
 	for delay := time.Duration(0); v.Runtime.Sleep(ctx, delay); {
 		v.forgetRemovedGroups()
 		v.requestPositions()
-		v.reportSilentWitnesses(!v.IsVerified() && v.getUptime() > problemDelay)
-		if v.IsVerified() {
-			v.checkSurveys()
-		}
+		v.reportSilentWitnesses(v.updateWaitingGroups())
 		delay = pollInterval
 		if !v.IsVerified() && v.getUptime() < problemDelay {
 			delay = retryDelay

@@ -82,6 +82,17 @@ func startNode(t *testing.T, editMap func(*clustermap.Map)) *testNode {
 	return n
 }
 
+// startNodeWithoutGroup is startNode with a map that lacks the group until addGroup is called.
+func startNodeWithoutGroup(t *testing.T) (n *testNode, addGroup func()) {
+	var groups map[uint32]*wire.Group
+	n = startNode(t, func(current *clustermap.Map) { groups, current.Groups = current.Groups, nil })
+	return n, func() {
+		next := *n.Maps.Get()
+		next.Epoch, next.Groups = next.Epoch+1, groups
+		n.Maps.Publish(&next)
+	}
+}
+
 // setResponse makes nodeID answer with position, which may be nil, and lets a minute pass.
 func (n *testNode) setResponse(nodeID uint32, position *wire.CommitPosition) {
 	response := &wire.WitnessedCommits{Incarnation: testIncarnation}
@@ -152,12 +163,9 @@ func TestSkippedWitnessStillCountsWhenItReturns(t *testing.T) {
 
 func TestVerifiedNodeServesALaterGroupOnlyWithItsPositions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var group *wire.Group
-		n := startNode(t, func(current *clustermap.Map) { group, current.Groups = current.Groups[testGroupID], nil })
+		n, addGroup := startNodeWithoutGroup(t)
 		time.Sleep(time.Minute)
-		next := *n.Maps.Get()
-		next.Epoch, next.Groups = next.Epoch+1, map[uint32]*wire.Group{testGroupID: group}
-		n.Maps.Publish(&next)
+		addGroup()
 		for _, nodeID := range []uint32{11, 12} {
 			require.True(t, n.IsVerified())
 			require.False(t, n.IsGroupVerified(testGroupID), "before node %d answers", nodeID)
@@ -170,5 +178,39 @@ func TestVerifiedNodeServesALaterGroupOnlyWithItsPositions(t *testing.T) {
 		time.Sleep(time.Minute)
 		n.isEmpty.Store(false)
 		require.False(t, n.IsGroupVerified(testGroupID), "the group has left and returned")
+	})
+}
+
+func TestSkipExemptsNoLaterReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, addGroup := startNodeWithoutGroup(t)
+		n.SkipWitnesses()
+		time.Sleep(time.Minute)
+		addGroup()
+		time.Sleep(time.Minute)
+		require.False(t, n.IsGroupVerified(testGroupID), "the group was added after the skip")
+
+		n.SkipWitnesses()
+		require.True(t, n.IsGroupVerified(testGroupID))
+		n.isEmpty.Store(true)
+		time.Sleep(time.Minute)
+		n.isEmpty.Store(false)
+		require.False(t, n.IsGroupVerified(testGroupID), "the group has left and returned after the skip")
+	})
+}
+
+func TestVerifiedNodeReportsAndSkipsTheSilentWitnessesOfALaterGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, addGroup := startNodeWithoutGroup(t)
+		time.Sleep(time.Minute)
+		addGroup()
+		time.Sleep(problemDelay - pollInterval)
+		require.Empty(t, n.Problems.ListMessages())
+		time.Sleep(time.Minute)
+		require.Contains(t, fmt.Sprint(n.Problems.ListMessages()), "[node-11 node-12 node-13], which witness the last writes of groups [2]")
+		n.SkipWitnesses()
+		time.Sleep(time.Minute)
+		require.True(t, n.IsGroupVerified(testGroupID))
+		require.Empty(t, n.Problems.ListMessages())
 	})
 }
