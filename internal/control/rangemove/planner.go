@@ -98,6 +98,7 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	current := m.options.Maps.Get()
 	for _, planned := range policy.planCellMoves(current, groups) {
 		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)
+		go m.cancelOnPendingRepair(suggestCtx, cancel)
 		suggestion, err := m.options.Groups.SuggestSpan(suggestCtx, planned.request)
 		if suggestion.GetSpan() != nil && current.GetGroupCell(planned.request.GroupId) != current.GetGroupCell(planned.targetGroupID) {
 			suggestion.Span, err = m.trimUnlessEmpty(suggestCtx, planned.request.GroupId, suggestion.Span)
@@ -116,6 +117,22 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 		return 0, m.MoveSpan(ctx, span, groupID)
 	}
 	return policy.Interval, nil
+}
+
+// cancelOnPendingRepair runs until ctx ends. A restored group suggests no span before its route repair, which Run
+// starts only after the plan, so without this the group would serve nothing until suggestionTimeout.
+func (m *Mover) cancelOnPendingRepair(ctx context.Context, cancel context.CancelFunc) {
+	for ctx.Err() == nil {
+		_, replaced := m.options.Maps.Watch()
+		recorded, err := m.loadDriver(ctx)
+		if err == nil && recorded.record.IsRepairPending() {
+			cancel()
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // planMerge returns a range inside a purged tenant, or nil, and the group of the range before it. Moving it there removes its route.

@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/control/index/indextest"
 )
 
 const firstRepairNumber = 1 << wire.RecoveryGenerationNumberShift
@@ -159,4 +164,42 @@ func TestAssignmentRemovesTheHeadsOfEverySpanThatItTakesAway(t *testing.T) {
 	claims[0].assigned = keyspan.Set{{Start: makeKey(2), End: makeKey(4)}, {Start: makeKey(10), End: makeKey(13)}}
 	require.NoError(t, repair.deliverAssignments(e.ctx, claims))
 	require.Equal(t, [2]uint64{5, 0}, e.getKeyCounts(t))
+}
+
+// restoredGroups are uneven enough for a planned move, and answer no suggestion.
+type restoredGroups struct {
+	Groups
+	isSuggesting, isRepairing atomic.Bool
+}
+
+func (*restoredGroups) GetGroupStats(_ context.Context, request *wire.GetGroupStatsRequest) (*wire.GetGroupStatsResponse, error) {
+	return &wire.GetGroupStatsResponse{KeyCount: map[uint32]uint64{firstGroup: 100}[request.GroupId]}, nil
+}
+
+func (g *restoredGroups) SuggestSpan(ctx context.Context, _ *wire.SuggestSpanRequest) (*wire.SuggestSpanResponse, error) {
+	g.isSuggesting.Store(true)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (g *restoredGroups) RepairGroup(ctx context.Context, _ *wire.RepairGroupRequest) (*wire.RepairGroupResponse, error) {
+	g.isRepairing.Store(true)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestRepairDoesNotWaitForASuggestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, groups := &environment{Cluster: &indextest.Cluster{Maps: clustermap.NewHolder()}, ctx: t.Context()}, &restoredGroups{}
+		e.Maps.Publish(&clustermap.Map{Epoch: 1, Routes: []*wire.Route{{GroupId: firstGroup}}})
+		mover := e.newMover(Policy{})
+		mover.options.Groups = groups
+		go mover.Run(e.ctx)
+		time.Sleep(mover.options.Policy.Interval + time.Second)
+		require.True(t, groups.isSuggesting.Load())
+
+		require.NoError(t, e.startGeneration(e.ctx))
+		time.Sleep(time.Second)
+		require.True(t, groups.isRepairing.Load())
+	})
 }
