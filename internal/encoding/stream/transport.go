@@ -26,7 +26,9 @@ type Transport struct {
 
 type gateway struct {
 	*Dialer
-	directCount atomic.Int32
+	// earlyRequestCount counts the requests in flight that found no stream. Those that wait for the upgrade count too,
+	// because it may take a direct request's connection, and the next direct request would then open another.
+	earlyRequestCount atomic.Int32
 }
 
 // NewTransport returns a transport that opens a stream only once directLimit requests to its gateway are in flight, so
@@ -60,11 +62,11 @@ func (t *Transport) Send(request *http.Request, exchange Exchange) (*http.Respon
 	}
 	destination := t.getGateway(exchange.BaseURL)
 	if !destination.IsOpen() {
-		if destination.directCount.Add(1) <= t.directLimit {
-			defer destination.directCount.Add(-1)
+		requestCount := destination.earlyRequestCount.Add(1)
+		defer destination.earlyRequestCount.Add(-1)
+		if requestCount <= t.directLimit {
 			return t.base.RoundTrip(request)
 		}
-		destination.directCount.Add(-1)
 	}
 	header, ok := encodeHeader(request, exchange)
 	if !ok {
