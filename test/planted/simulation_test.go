@@ -60,7 +60,7 @@ var simulatedDefects = []struct {
 	},
 	{
 		"silent witnesses time out", "short-rollback", simulation.Linearizability,
-		substitution{"cluster/witness/survey.go", "< voterDelay || !s.isComplete(current, groupID))", "< voterDelay)"},
+		substitution{"cluster/witness/survey.go", "|| isSkipped ||", "|| isSkipped || s.Runtime.Now().Sub(s.getWaitStart()) >= voterDelay ||"},
 	},
 	{
 		"group with two histories continues", "overlapping-rollbacks", simulation.ControlHistory,
