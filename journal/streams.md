@@ -110,3 +110,17 @@ Next: let a detached download write its own chunks with `writev` while the write
 
 `TestRandomFaults/stream` and `TestStreamedOperationsKeepTheirGuarantees` passed before any tuning. Under `bench --multiplex` with large values, two gateways of 33871786 were replaced
 one at a time, and one was restarted again: no request failed, and each stop took 1 to 3 s.
+
+## On a quiet machine
+
+33871786 and 7ee3f078 ran alternately three times on 32 cores, with the servers on 8, at fixed rates for 8 s, each with its own generator. `small` had 300,000 keys and `mixed` 60,000, so nearly every get was cached.
+7ee3f078 also has load control, the records of request counts, compact heads and a new build profile. The virtual CPUs waited 0.2 to 4.7 s per run for the host. The generators' CPU time was not recorded.
+
+| | operations per CPU-second: 33871786 | 7ee3f078 | get p99, ms: 33871786 | 7ee3f078 |
+|---|--:|--:|--:|--:|
+| `mixed`, HTTP, 30,000/s | 9,481 (7,549-9,545) | 9,409 (8,901-9,459) | 4.6 (4.2-6.0) | 4.2 (4.2-4.4) |
+| `small`, HTTP, 60,000/s | 17,246 (16,106-17,820) | 16,977 (16,329-17,396) | 5.4 (4.9-6.6) | 4.8 (4.5-5.1) |
+| `small`, `--multiplex`, 60,000/s | 13,599 (13,269-14,133) | 20,496 (20,339-21,623) | 21.0 (18.9-23.4) | 6.0 (5.7-6.7) |
+
+Streams do 1.5 times the operations of the old batches, and 1.2 times those of HTTP; the target is 3 times. Over HTTP nothing has been gained.
+The gateway falls from 35 to 24 µs per operation, but the control nodes stay at 19 to 21, so they are now 40% of the cost, and streams do not touch them. The p99 of puts is 37 to 39 ms, as before.
