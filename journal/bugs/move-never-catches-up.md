@@ -25,3 +25,15 @@ In that phase, a gateway's request that has a write to the span can wait up to 4
 ## Tests
 
 `TestMoveCatchesUpWithAWriterThatIsFasterThanTheCopy`.
+
+## It is not fixed
+
+The script failed at 6ededdb6, which looked like a regression. Three alternating runs on a separate machine of 32 cores showed that the fix above never sufficed:
+
+| commit | result | writes/s |
+|---|---|---|
+| 33871786 | 45 s, and twice no route after 60 s | 24,000, 26,000 and 32,000 |
+| 14e89ae5 | three times no route after 60 s | 30,000, 37,000 and 43,000 |
+
+The host withheld about a core in the first three runs. The newer commit takes more writes, which may be why it does worse. The likely cause, not traced, is the limit under "Cost":
+a delay of at most 400 ms does not hold back writers with 20,000 puts in flight. The throttle should refuse such writes, or the copy should send only each key's last change.
