@@ -23,7 +23,7 @@ Only the chosen ones were built; the others were reasoned.
 | Reserve blocks of indexes with a sync, and name all that are unacknowledged | Safe, but every kill leaves thousands of unsent records for the user to decide. |
 | **Chosen:** synced reservations, and unsynced lines before and after each put, with its [retry token](bugs/paused-client-repeats-expired-call.md) | After a kill, only the puts in flight are in doubt, and a prompt continuation resolves them exactly. |
 
-The unsynced lines are trusted only if the first of them, the kernel's boot id, is present and current. Otherwise the whole reservation is in doubt:
+The unsynced lines are trusted only if the line before them, the kernel's boot id, is present and current. Otherwise the whole reservation is in doubt:
 twice the records of the last second, and at least 1,024. Tokens are then dropped, because a lost line may have had a later one: a put by hash that
 had got 404 would get it again, and permit a second upload.
 
@@ -48,3 +48,9 @@ Alternating runs against the default local cluster, on 32 shared cores at a load
 
 Wall time is equal within the noise, on a cluster that the load had slowed. The command's CPU time rose by about 20 µs per small record; it was not profiled.
 A second `write` per record and the token are the suspects. Combining concurrent appends into one call was not tried.
+
+## The boot id moved into the snapshot
+
+At first the boot id was appended after the snapshot's rename and the directory's fsync. A SIGKILL during that fsync left a file without it, which reads as a power loss.
+On a busy disk, `killed_import_resolves_its_puts` once ended with 4,133 records not put and exit status 1, which fits a whole reservation in doubt; a concurrent reader then showed that state of the file.
+Both lines now go into one rename. The price: a filesystem that drops unsynced appends without a reboot, as after a forced unmount, is no longer noticed by the missing boot id. That had worked only until the kernel wrote the line back.

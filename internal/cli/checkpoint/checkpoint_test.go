@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -52,6 +53,26 @@ func TestKilledRunLeavesOnlyItsPutsInFlightInDoubt(t *testing.T) {
 		require.False(t, progress.IsFinished(4))
 		require.EqualValues(t, 7, progress.LastVersion)
 	}
+}
+
+// A concurrent reader sees each state of the file that a SIGKILL could leave.
+func TestKillDuringASnapshotIsNoPowerLoss(t *testing.T) {
+	running, _ := startRun(t)
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		for range 20 {
+			err = errors.Join(err, running.file.writeSnapshot(&running.current, running.reservedCount))
+		}
+		done <- err
+	}()
+	for isDone := false; !isDone; {
+		isDone = len(done) > 0
+		progress := Progress{Pending: map[int64]Attempt{}}
+		require.NoError(t, (&logFile{path: running.file.path}).readProgress(&progress))
+		require.Equal(t, 3, len(progress.Pending))
+	}
+	require.NoError(t, <-done)
 }
 
 func TestPowerLossLeavesEveryReservedRecordInDoubt(t *testing.T) {

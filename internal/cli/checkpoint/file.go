@@ -24,7 +24,7 @@ type snapshot struct {
 	ReservedCount int64 `json:"reserved_count,omitzero"`
 }
 
-// getBootLine returns the second line of a file, which is the first without a sync. If a reader finds its own there,
+// getBootLine returns the second line of a file. If a reader finds its own there,
 // the kernel that took the appends is still running and has them all. It is nil on a system without a boot id.
 var getBootLine = sync.OnceValue(func() []byte {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
@@ -112,20 +112,26 @@ func (f *logFile) readProgress(progress *Progress) error {
 func (f *logFile) writeSnapshot(progress *Progress, reservedCount int64) error {
 	_ = f.output.Close()
 	f.output = nil
-	f.err = renameio.WriteFile(f.path, encodeLine(snapshot{formatVersion, progress, reservedCount}), 0o600)
+	// One rename publishes both lines, because a snapshot without the boot id reads as a power loss.
+	content := append(encodeLine(snapshot{formatVersion, progress, reservedCount}), cmp.Or(string(getBootLine()), "{}\n")...)
+	f.err = renameio.WriteFile(f.path, content, 0o600)
 	if f.err == nil {
 		f.err = fileutil.SyncDirectory(filepath.Dir(f.path))
 	}
 	if f.err == nil {
 		f.output, f.err = os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND, 0)
 	}
-	return f.appendLine([]byte(cmp.Or(string(getBootLine()), "{}\n")))
+	return f.wrapError()
 }
 
 func (f *logFile) appendLine(line []byte) error {
 	if f.err == nil {
 		_, f.err = f.output.Write(line)
 	}
+	return f.wrapError()
+}
+
+func (f *logFile) wrapError() error {
 	if f.err != nil {
 		return fmt.Errorf("write the checkpoint: %w", f.err)
 	}
