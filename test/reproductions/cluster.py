@@ -4,6 +4,7 @@ import glob
 import http.client
 import json
 import os
+import re
 import resource
 import select
 import shutil
@@ -477,6 +478,18 @@ class Cluster:
 
     def get_leaders(self):
         return {group["id"]: group.get("leader") for group in self.get_status().get("groups", [])}
+
+    def get_applied_index(self, name):
+        metrics = self.admin.send_request("GET", f"/metrics?node={name}").body.decode()
+        match = re.search(rf'certkv_consensus_applied_index{{group="{FIRST_INDEX_GROUP}"}} (\S+)', metrics)
+        require_setup(match, f"node={name} reports no applied index: {metrics[:200]}")
+        return float(match[1])
+
+    def require_applied(self, names):
+        """Waits until these replicas of the first index group have every acknowledged write, which only a majority needs."""
+        last_index = max(self.get_applied_index(name) for name in self.control_names)
+        require_setup(wait_until(lambda: all(self.get_applied_index(name) >= last_index for name in names), 60),
+                      f"nodes={names} did not apply {last_index=} in 60 s")
 
     def count_bodies(self):
         return {node["name"]: node["body_count"] for node in self.get_status().get("nodes", []) if node["role"] == "storage"}

@@ -20,13 +20,6 @@ def describe_halt(cluster):
     return match[0] if match else ""
 
 
-def get_applied_index(cluster, name):
-    metrics = cluster.admin.send_request("GET", f"/metrics?node={name}").body.decode()
-    match = re.search(rf'certkv_consensus_applied_index{{group="{FIRST_INDEX_GROUP}"}} (\S+)', metrics)
-    require_setup(match, f"node={name} reports no applied index: {metrics[:200]}")
-    return float(match[1])
-
-
 def restart_on_copy(cluster, names, label):
     cluster.stop_nodes(*names)
     for name in names:
@@ -46,10 +39,7 @@ def check_scenario():
         cluster.require_healthy()
         for key, value in expected.items():
             cluster.client.load_value(key, value)
-        # The majority that acknowledged a put need not include the intact nodes.
-        last_index = max(get_applied_index(cluster, name) for name in names)
-        require_setup(wait_until(lambda: all(get_applied_index(cluster, name) >= last_index for name in INTACT_NAMES), 60),
-                      f"nodes={INTACT_NAMES} did not apply {last_index=} in 60 s")
+        cluster.require_applied(INTACT_NAMES)
         cluster.stop_nodes(*names)
         for name in INTACT_NAMES:
             cluster.save_data_directory(name, "newest")

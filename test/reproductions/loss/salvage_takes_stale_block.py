@@ -8,7 +8,7 @@ import pathlib
 from cluster import FIRST_INDEX_GROUP, KIB, Cluster, SetupError, assert_behavior, flip_bit, make_values, run_scenario
 
 IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
-KEY_COUNT, READ_KEY, REPLACED_RANGE = 40, "key-00020", slice(12 * KIB, 28 * KIB)
+KEY_COUNT, READ_KEY, PAGE_BYTES = 40, "key-00020", 4 * KIB
 MAX_ROUND_COUNT = 80
 
 
@@ -24,18 +24,21 @@ def salvage_group(cluster):
 
 def overwrite_table_range():
     with Cluster() as cluster:
-        tables_by_offset = {}
+        tables_by_offset, values = {}, make_values("key", KEY_COUNT)
         for round_index in range(MAX_ROUND_COUNT):
-            values, metadata = make_values("key", KEY_COUNT), make_values("key", KEY_COUNT, 800)
+            # New values would move the heads by a random distance, because their references come first in a table.
+            values[READ_KEY], metadata = f"value-{round_index:03d}", make_values("key", KEY_COUNT, 800)
             cluster.client.load_pairs([{"key": key, "value": values[key], "metadata": metadata[key]} for key in values])
+            cluster.require_applied(cluster.control_names)
             cluster.stop_nodes(*cluster.control_names)
             stale_path, *other_paths = [pathlib.Path(cluster.find_index_files(name, "*.sst")[-1]) for name in cluster.control_names]
             content, marker = stale_path.read_bytes(), metadata[READ_KEY].encode()
             offset, other_offsets = content.find(marker), {path: path.read_bytes().find(marker) for path in other_paths}
             if offset in tables_by_offset and min(offset, *other_offsets.values()) > 0:
+                replaced_range = slice((offset // PAGE_BYTES - 1) * PAGE_BYTES, (offset // PAGE_BYTES + 3) * PAGE_BYTES)
                 with stale_path.open("r+b") as file:
-                    file.seek(REPLACED_RANGE.start)
-                    file.write((content if IS_TRIGGER_OMITTED else tables_by_offset[offset])[REPLACED_RANGE])
+                    file.seek(replaced_range.start)
+                    file.write((content if IS_TRIGGER_OMITTED else tables_by_offset[offset])[replaced_range])
                 for path, other_offset in other_offsets.items():
                     flip_bit(path, other_offset)
                 salvage_group(cluster)
