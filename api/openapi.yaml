@@ -33,10 +33,12 @@ paths:
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
         - $ref: "#/components/parameters/IfRange"
+        - $ref: "#/components/parameters/CachedHash"
+        - $ref: "#/components/parameters/RenewConfirmation"
       responses:
         "200": {$ref: "#/components/responses/Value"}
         "206": {$ref: "#/components/responses/Value"}
-        "304": {description: The version matches If-None-Match.}
+        "304": {description: "The version matches If-None-Match, or the hash X-Cached-Hash."}
         default: {$ref: "#/components/responses/Error"}
     head:
       operationId: describeValue
@@ -135,10 +137,12 @@ paths:
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
         - $ref: "#/components/parameters/IfRange"
+        - $ref: "#/components/parameters/CachedHash"
+        - $ref: "#/components/parameters/RenewConfirmation"
       responses:
         "200": {$ref: "#/components/responses/Value"}
         "206": {$ref: "#/components/responses/Value"}
-        "304": {description: The version matches If-None-Match.}
+        "304": {description: "The version matches If-None-Match, or the hash X-Cached-Hash."}
         default: {$ref: "#/components/responses/Error"}
     head:
       operationId: describeValueByQuery
@@ -696,7 +700,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createAdminToken
-      summary: Create an admin token, or with read_only a monitoring token
+      summary: Create an admin token, with read_only a monitoring token, or with edge an edge token
       tags: [admin]
       security: [{adminToken: []}]
       requestBody:
@@ -983,7 +987,7 @@ components:
     TenantID:
       name: X-Tenant-Id
       in: header
-      description: With an admin token, the id of the tenant to act for.
+      description: With an edge or admin token, the id of the tenant to act for.
       schema: {type: string}
     ServerTiming:
       name: X-Server-Timing
@@ -1073,6 +1077,16 @@ components:
       in: header
       description: Adds X-Affinity, the gateways that the tenant should prefer, to the response. Every tenant route accepts it.
       schema: {type: string, example: "1"}
+    CachedHash:
+      name: X-Cached-Hash
+      in: header
+      description: The hash of a value that the client holds. If the key has it, the response is 304 with all the headers of the value.
+      schema: {$ref: "#/components/schemas/Hash"}
+    RenewConfirmation:
+      name: X-Renew-Confirmation
+      in: header
+      description: Adds X-Confirmation-Ms, also to a 404, and for a key with an expiry X-Lifetime-Ms.
+      schema: {type: string, example: "1"}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -1116,6 +1130,8 @@ components:
         X-Content-Size: {required: true, description: The size of the whole value., schema: {type: integer}}
         X-Metadata: {description: JSON with non-ASCII characters escaped., schema: {type: string}}
         X-Expires-At: {description: Unix seconds., schema: {type: integer, format: int64}}
+        X-Lifetime-Ms: {description: The key does not expire within this time of the sending of the request., schema: {type: integer}}
+        X-Confirmation-Ms: {description: A cache may accept the token for this time from the sending of the request., schema: {type: integer}}
         Content-Range: {schema: {type: string}}
       content:
         "*/*": {}
@@ -1374,6 +1390,7 @@ components:
       type: object
       properties:
         read_only: {type: boolean}
+        edge: {type: boolean, description: "Only for POST /v1/admin/tokens."}
     Token:
       type: object
       required: [id, read_only, created_at]
@@ -1381,6 +1398,7 @@ components:
         id: {type: string}
         token: {type: string, description: "Only when the token is created."}
         read_only: {type: boolean}
+        edge: {type: boolean}
         created_at: {type: string, format: date-time}
     TokenList:
       type: object

@@ -111,7 +111,7 @@ func New(config Config) (*Client, error) {
 }
 
 // ForTenant returns a client that acts for the tenant with the given id, and shares the connections of c, whose
-// token must be an admin token.
+// token must be an edge token or an admin token.
 func (c *Client) ForTenant(tenantID string) *Client {
 	return &Client{transport: c.transport.Fork(), tenantID: tenantID}
 }

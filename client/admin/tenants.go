@@ -48,7 +48,7 @@ func (c *Client) RevokeTenantToken(ctx context.Context, tenant, tokenID string) 
 	return c.remove(ctx, buildTenantPath(tenant)+"/tokens/"+url.PathEscape(tokenID))
 }
 
-// ListAdminTokens returns the ids of the admin tokens, and with ReadOnly those of the monitoring tokens.
+// ListAdminTokens returns the ids of the admin tokens, the monitoring tokens (ReadOnly) and the edge tokens (Edge).
 func (c *Client) ListAdminTokens(ctx context.Context) (*TokenList, error) {
 	return get[TokenList](ctx, c, "/tokens")
 }
@@ -63,7 +63,12 @@ func (c *Client) CreateMonitoringToken(ctx context.Context) (*Token, error) {
 	return post[Token](ctx, c, "/tokens", CreateTokenRequest{ReadOnly: true})
 }
 
-// RevokeAdminToken revokes an admin or monitoring token.
+// CreateEdgeToken adds a token that opens every tenant's routes, with that tenant's limits and bill, and no admin route.
+func (c *Client) CreateEdgeToken(ctx context.Context) (*Token, error) {
+	return post[Token](ctx, c, "/tokens", CreateTokenRequest{Edge: true})
+}
+
+// RevokeAdminToken revokes an admin, monitoring or edge token.
 func (c *Client) RevokeAdminToken(ctx context.Context, tokenID string) error {
 	return c.remove(ctx, "/tokens/"+url.PathEscape(tokenID))
 }

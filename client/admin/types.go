@@ -241,6 +241,8 @@ type UpdateTenantRequest struct {
 // CreateTokenRequest is the body of POST /tenants/{name}/tokens, and of POST /tokens, where ReadOnly makes a monitoring token.
 type CreateTokenRequest struct {
 	ReadOnly bool `json:"read_only"`
+	// Edge, only in POST /tokens, makes an edge token.
+	Edge bool `json:"edge,omitempty"`
 }
 
 // Token answers POST /tenants/{name}/tokens and POST /tokens (201). Only those answers set the field Token.
@@ -248,6 +250,7 @@ type Token struct {
 	ID        string    `json:"id"`
 	Token     string    `json:"token,omitempty"`
 	ReadOnly  bool      `json:"read_only"`
+	Edge      bool      `json:"edge,omitempty"`
 	CreatedAt time.Time `json:"created_at"`
 }
 

@@ -71,14 +71,19 @@ func newTenantTokenCommand() *cobra.Command {
 }
 
 func newAdminTokenCommand() *cobra.Command {
-	var isMonitoring bool
+	var isMonitoring, isEdge bool
 	create := newAdminCommand("create", "Add an admin token and show it, once", cobra.NoArgs, func(call *adminCall) error {
+		if isEdge {
+			return show(call, display.AddCreatedToken)(call.client.CreateEdgeToken(call.ctx))
+		}
 		if isMonitoring {
 			return show(call, display.AddCreatedToken)(call.client.CreateMonitoringToken(call.ctx))
 		}
 		return show(call, display.AddCreatedToken)(call.client.CreateAdminToken(call.ctx))
 	})
 	create.Flags().BoolVar(&isMonitoring, "monitoring", false, "permit only metrics and the status; the token is listed as read-only")
+	create.Flags().BoolVar(&isEdge, "edge", false, "permit every tenant's routes, with that tenant's limits and bill, and no admin route")
+	create.MarkFlagsMutuallyExclusive("monitoring", "edge")
 	return newParentCommand("admin-token", "Manage admin tokens; to rotate, create a new one and revoke the old", create,
 		newAdminCommand("list", "List admin tokens", cobra.NoArgs, func(call *adminCall) error {
 			return show(call, display.AddTokens)(call.client.ListAdminTokens(call.ctx))

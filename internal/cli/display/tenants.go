@@ -67,6 +67,9 @@ func AddCreatedToken(table *Table, token *admin.Token) {
 }
 
 func describeAccess(token *admin.Token) string {
+	if token.Edge {
+		return "edge"
+	}
 	if token.ReadOnly {
 		return "read-only"
 	}

@@ -44,13 +44,15 @@ func GetAccount(tenant *wire.Tenant) Account {
 
 // Grant is what a token permits.
 type Grant struct {
-	Tenant     Account // zero for an admin or monitoring token
+	Tenant     Account // zero for an admin, monitoring or edge token
 	TokenID    string
 	IsReadOnly bool
+	// IsEdge marks a token that acts as the token of any tenant that a request names.
+	IsEdge bool
 }
 
 // IsAdmin reports whether the token is an admin token.
-func (g Grant) IsAdmin() bool { return g.Tenant.ID == 0 && !g.IsReadOnly }
+func (g Grant) IsAdmin() bool { return g.Tenant.ID == 0 && !g.IsReadOnly && !g.IsEdge }
 
 // IsMonitoring reports whether the token permits only metrics and the status. It is stored as a read-only admin token.
 func (g Grant) IsMonitoring() bool { return g.Tenant.ID == 0 && g.IsReadOnly }

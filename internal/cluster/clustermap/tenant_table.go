@@ -16,6 +16,8 @@ type tenantTable struct {
 	byID   map[uint64]textSpan
 	byName map[[sha256.Size]byte]uint64 // the ids of active tenants
 	grants map[TokenHash]storedGrant
+	// accounts has the active tenants, for the requests that name one by its id.
+	accounts map[uint64]storedAccount
 	// history lists records by version, superseded ones and removals included, so that a delta needs no full scan.
 	history []tenantVersion
 	// history has every removal after minBaseVersion. lastRemovalVersion is at least the version of any removal.
@@ -31,17 +33,23 @@ type tenantVersion struct {
 	record            textSpan // empty for a removal
 }
 
+type storedAccount struct {
+	tenantID, quotaBytes uint64
+	name                 textSpan
+	requestsPerSecond    uint32
+	isOverQuota          bool
+}
+
 type storedGrant struct {
-	tenantID, quotaBytes    uint64
-	name, tokenID           textSpan
-	requestsPerSecond       uint32
-	isOverQuota, isReadOnly bool
+	storedAccount
+	tokenID            textSpan
+	isReadOnly, isEdge bool
 }
 
 func newTenantTable(minBaseVersion uint64) *tenantTable {
 	return &tenantTable{
 		byID: map[uint64]textSpan{}, byName: map[[sha256.Size]byte]uint64{}, grants: map[TokenHash]storedGrant{},
-		minBaseVersion: minBaseVersion, lastRemovalVersion: minBaseVersion,
+		accounts: map[uint64]storedAccount{}, minBaseVersion: minBaseVersion, lastRemovalVersion: minBaseVersion,
 	}
 }
 
@@ -56,8 +64,11 @@ func (t *tenantTable) getText(span textSpan) string { return t.text.String()[spa
 
 func (t *tenantTable) findGrant(hash TokenHash) (Grant, bool) {
 	stored, ok := t.grants[hash]
-	account := Account{stored.tenantID, t.getText(stored.name), stored.quotaBytes, stored.requestsPerSecond, stored.isOverQuota}
-	return Grant{account, t.getText(stored.tokenID), stored.isReadOnly}, ok
+	return Grant{t.decodeAccount(stored.storedAccount), t.getText(stored.tokenID), stored.isReadOnly, stored.isEdge}, ok
+}
+
+func (t *tenantTable) decodeAccount(stored storedAccount) Account {
+	return Account{stored.tenantID, t.getText(stored.name), stored.quotaBytes, stored.requestsPerSecond, stored.isOverQuota}
 }
 
 func (t *tenantTable) findTenant(id uint64) *wire.Tenant {
@@ -78,10 +89,14 @@ func (t *tenantTable) replaceTenant(tenant *wire.Tenant) {
 		delete(t.byName, name)
 	}
 	var tokens []*wire.Token
+	delete(t.accounts, tenant.Id)
 	if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE {
 		t.byName[hashName(tenant.Name)], tokens = tenant.Id, tenant.Tokens
+		t.accounts[tenant.Id] = storedAccount{
+			tenant.Id, tenant.QuotaBytes, t.appendText(tenant.Name), tenant.RequestsPerSecond, tenant.IsOverQuota,
+		}
 	}
-	t.replaceGrants(previous.GetTokens(), tokens, GetAccount(tenant))
+	t.replaceGrants(previous.GetTokens(), tokens, t.accounts[tenant.Id])
 	t.recordBytes -= len(t.getText(t.byID[tenant.Id]))
 	if tenant.State == wire.TenantState_TENANT_STATE_PURGED {
 		delete(t.byID, tenant.Id)
@@ -94,15 +109,12 @@ func (t *tenantTable) replaceTenant(tenant *wire.Tenant) {
 	t.history = append(t.history, tenantVersion{tenant.Id, tenant.ModifiedVersion, t.byID[tenant.Id]})
 }
 
-func (t *tenantTable) replaceGrants(previous, current []*wire.Token, account Account) {
+func (t *tenantTable) replaceGrants(previous, current []*wire.Token, account storedAccount) {
 	for _, token := range previous {
 		delete(t.grants, TokenHash(token.Hash))
 	}
-	name := t.appendText(account.Name)
 	for _, token := range current {
-		t.grants[TokenHash(token.Hash)] = storedGrant{
-			account.ID, account.QuotaBytes, name, t.appendText(token.Id), account.RequestsPerSecond, account.IsOverQuota, token.IsReadOnly,
-		}
+		t.grants[TokenHash(token.Hash)] = storedGrant{account, t.appendText(token.Id), token.IsReadOnly && !token.IsEdge, token.IsEdge}
 	}
 }
 

@@ -38,6 +38,14 @@ func (t *Tenants) FindGrant(hash TokenHash) (Grant, bool) {
 	return t.table.findGrant(hash)
 }
 
+// FindAccount returns the account of the active tenant with that id. Unlike FindByID, it does not allocate.
+func (t *Tenants) FindAccount(id uint64) (Account, bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	stored, ok := t.table.accounts[id]
+	return t.table.decodeAccount(stored), ok
+}
+
 // FindByName returns the active tenant with that name, or nil.
 func (t *Tenants) FindByName(name string) *wire.Tenant {
 	t.mutex.RLock()
@@ -113,7 +121,7 @@ func (t *Tenants) Apply(delta *wire.TenantDelta) error {
 		}
 	}
 	if t.table != previous || !slices.EqualFunc(t.adminTokens, delta.AdminTokens, hasEqualHash) {
-		t.table.replaceGrants(t.adminTokens, delta.AdminTokens, Account{})
+		t.table.replaceGrants(t.adminTokens, delta.AdminTokens, storedAccount{})
 	}
 	t.version, t.adminTokens = delta.Version, delta.AdminTokens
 	close(t.replaced)

@@ -80,9 +80,12 @@ type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// SHA-256 of the token's text.
-	Hash          []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	IsReadOnly    bool   `protobuf:"varint,3,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
-	CreatedAt     int64  `protobuf:"varint,4,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	Hash       []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	IsReadOnly bool   `protobuf:"varint,3,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	CreatedAt  int64  `protobuf:"varint,4,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// Among the admin tokens: opens every tenant's routes, and nothing else. From feature level 3 on. It comes with
+	// is_read_only, so that a program which ignores this field never takes the token for an admin token.
+	IsEdge        bool `protobuf:"varint,5,opt,name=is_edge,json=isEdge,proto3" json:"is_edge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +146,13 @@ func (x *Token) GetCreatedAt() int64 {
 		return x.CreatedAt
 	}
 	return 0
+}
+
+func (x *Token) GetIsEdge() bool {
+	if x != nil {
+		return x.IsEdge
+	}
+	return false
 }
 
 type Tenant struct {
@@ -545,14 +555,15 @@ var File_internal_cluster_wire_tenant_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/cluster/wire/tenant.proto\x12\x06certkv\x1a'internal/cluster/wire/incarnation.proto\"l\n" +
+	"\"internal/cluster/wire/tenant.proto\x12\x06certkv\x1a'internal/cluster/wire/incarnation.proto\"\x85\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12 \n" +
 	"\fis_read_only\x18\x03 \x01(\bR\n" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
-	"created_at\x18\x04 \x01(\x03R\tcreatedAt\"\xee\x02\n" +
+	"created_at\x18\x04 \x01(\x03R\tcreatedAt\x12\x17\n" +
+	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xee\x02\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +

@@ -134,7 +134,7 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	}
 	isPermitted := grant.IsAdmin() || grant.IsMonitoring() && request.Target == pathPrefix+statusPath
 	if !isPermitted {
-		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant or monitoring token; this route needs an admin token"})
+		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant, edge or monitoring token; this route needs an admin token"})
 	}
 	response, err := s.dispatch(ctx, request, &call{
 		router: s.router, credentials: s.credentials, state: state, leader: leader, token: request.Token, seed: request.Seed, body: request.Body, gatewayID: gatewayID,

@@ -9,6 +9,7 @@ import (
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -19,7 +20,7 @@ const (
 )
 
 func describeToken(token *wire.Token) api.Token {
-	return api.Token{ID: token.Id, ReadOnly: token.IsReadOnly, CreatedAt: time.Unix(token.CreatedAt, 0).UTC()}
+	return api.Token{ID: token.Id, ReadOnly: token.IsReadOnly && !token.IsEdge, Edge: token.IsEdge, CreatedAt: time.Unix(token.CreatedAt, 0).UTC()}
 }
 
 func describeTokens(tokens []*wire.Token) []api.Token {
@@ -56,10 +57,30 @@ func createToken(c *call) (int, any, error) {
 	if err := checkCapacityForToken(c.state.Tenants.GetSize()); err != nil && tenantID != 0 {
 		return 0, nil, err
 	}
-	text, token := c.generateToken(tenantID, request.ReadOnly)
+	if request.Edge && request.ReadOnly {
+		return 0, nil, root.Refuse(root.ReasonInvalid, "edge and read_only are both true; an edge token cannot be read-only")
+	}
+	text, token := c.generateToken(tenantID, request.ReadOnly || request.Edge)
+	token.IsEdge = request.Edge
+	if err := c.checkEdgeToken(token, tenantID); err != nil {
+		return 0, nil, err
+	}
 	described := describeToken(token)
 	described.Token = text
 	return http.StatusCreated, described, c.propose(&root.Command{Kind: &root.Command_AddToken{AddToken: &root.AddToken{TenantId: tenantID, Token: token}}})
+}
+
+// checkEdgeToken precedes the proposal of every new or imported token.
+func (c *call) checkEdgeToken(token *wire.Token, tenantID uint64) error {
+	switch {
+	case !token.IsEdge:
+	case tenantID != 0 || !token.IsReadOnly:
+		return root.Refuse(root.ReasonInvalid, "an edge token belongs to no tenant; create it with `certkv admin-token create --edge`")
+	case !c.state.Map.HasFeatureLevel(release.FeatureLevel3):
+		return root.Refuse(root.ReasonConflict, "feature level is %d, and an edge token needs level %d; finish the upgrade first",
+			c.state.Map.Settings.GetFeatureLevel(), release.FeatureLevel3)
+	}
+	return nil
 }
 
 func revokeToken(c *call) (int, any, error) {

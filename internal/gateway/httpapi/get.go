@@ -3,12 +3,15 @@ package httpapi
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -28,7 +31,12 @@ func startGet(exchange *httpserver.Exchange, request *tenantRequest, key []byte)
 	get := httpio.Get{
 		Operation: request.operation, Respond: respondToGet, IsDeadlineRequested: request.isDeadlineRequested,
 		Request:   readpath.GetRequest{Key: key, OmitsValue: exchange.IsHead(), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch},
-		RangeText: string(headers.Peek("Range")),
+		RangeText: string(headers.Peek("Range")), ConfirmationEnd: request.confirmationEnd,
+	}
+	if text := headers.Peek(attribute.CachedHashHeader); len(text) > 0 {
+		if get.Request.CachedHash, err = body.ParseHash(string(text)); err != nil {
+			return apierror.Invalidf("hash_invalid", "%s is %.100q; expected 64 hexadecimal digits", attribute.CachedHashHeader, text)
+		}
 	}
 	if ifMatch.IsPresent {
 		get.IfMatchText = string(headers.Peek("If-Match"))
@@ -45,7 +53,20 @@ func startGet(exchange *httpserver.Exchange, request *tenantRequest, key []byte)
 
 func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
 	request := tenantRequest{operation: get.Operation, kind: inflight.KindRead, isDeadlineRequested: get.IsDeadlineRequested}
+	if !get.ConfirmationEnd.IsZero() && (result.Err == nil || errors.Is(result.Err, apierror.ErrNotFound)) {
+		setCacheLimits(exchange, get.ConfirmationEnd, result)
+	}
 	request.finishResponse(exchange, setGetResponse(exchange, get, result))
+}
+
+// setCacheLimits tells a client with a cache how long it may use the token and the head.
+func setCacheLimits(exchange *httpserver.Exchange, confirmationEnd time.Time, result readpath.GetResult) {
+	var scratch [20]byte
+	remainingMs := max(time.Until(confirmationEnd).Milliseconds(), 0)
+	exchange.AddField(attribute.ConfirmationHeader, strconv.AppendInt(scratch[:0], remainingMs, 10))
+	if result.Head.GetExpiresAtMs() != 0 {
+		exchange.AddField(attribute.LifetimeHeader, strconv.AppendInt(scratch[:0], result.LifetimeMs, 10))
+	}
 }
 
 func setGetResponse(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) error {

@@ -5,14 +5,15 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/inflight"
-	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
 const (
@@ -23,8 +24,7 @@ const (
 	usagePath    = "/v1/usage"
 )
 
-// authenticateTenant lets an admin token act for the tenant that X-Tenant-Id names. Backups and restores do that, so
-// the tenant's rate limit and quota do not apply.
+// authenticateTenant lets an edge or admin token act for the tenant that X-Tenant-Id names.
 func authenticateTenant(exchange *httpserver.Exchange, operation *gateway.Operation) (clustermap.Grant, error) {
 	if exchange.IsBatched() {
 		if err := cmp.Or(httpio.RefuseHeader(exchange, "Authorization"), httpio.RefuseHeader(exchange, "X-Tenant-Id")); err != nil {
@@ -35,18 +35,18 @@ func authenticateTenant(exchange *httpserver.Exchange, operation *gateway.Operat
 	grant, err := operation.Authenticate(httpio.GetBearerToken(exchange))
 	idText := exchange.Request.Header.Peek("X-Tenant-Id")
 	switch {
-	case err != nil || len(idText) == 0 && !grant.IsAdmin():
+	case err != nil || len(idText) == 0 && grant.Tenant.ID != 0:
 		return grant, err
+	case len(idText) == 0 && grant.IsEdge:
+		return grant, apierror.Errorf(apierror.KindForbidden, "tenant_token_required", "token %s is an edge token; name the tenant in X-Tenant-Id", grant.TokenID)
 	case len(idText) == 0:
 		return grant, apierror.Errorf(apierror.KindForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.TokenID)
 	}
-	tenantID, parseErr := strconv.ParseUint(string(idText), 16, 64)
-	if err := tenants.CheckAdmin(grant); err != nil || parseErr != nil {
-		return grant, cmp.Or(err, apierror.Invalidf("tenant_id_invalid", "X-Tenant-Id is %.100q; expected 16 hexadecimal digits", idText))
+	tenantID, err := strconv.ParseUint(string(idText), 16, 64)
+	if err != nil && grant.Tenant.ID == 0 {
+		return grant, apierror.Invalidf("tenant_id_invalid", "X-Tenant-Id is %.100q; expected 16 hexadecimal digits", idText)
 	}
-	tenant, err := operation.FindTenantByID(tenantID)
-	grant.Tenant = clustermap.Account{ID: tenant.ID, Name: tenant.Name}
-	return grant, err
+	return operation.SelectTenant(tenantID)
 }
 
 // tenantRequest is what the end of a response needs of its request.
@@ -54,6 +54,7 @@ type tenantRequest struct {
 	operation           *gateway.Operation
 	kind                inflight.RequestKind
 	isDeadlineRequested bool
+	confirmationEnd     time.Time // zero unless the client asks for it
 }
 
 // serveTenant writes its own errors, so that it can record the status.
@@ -63,6 +64,10 @@ func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, pa
 		request.kind = inflight.KindList
 	} else if exchange.IsGet() || exchange.IsHead() {
 		request.kind = inflight.KindRead
+		// A batch is authenticated before its operations start.
+		if len(exchange.Request.Header.Peek(attribute.RenewConfirmationHeader)) > 0 && !exchange.IsBatched() {
+			request.confirmationEnd = operation.GetConfirmationEnd()
+		}
 	}
 	grant, err := authenticateTenant(exchange, operation)
 	if err == nil {

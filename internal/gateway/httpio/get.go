@@ -2,6 +2,7 @@ package httpio
 
 import (
 	"sync"
+	"time"
 
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
@@ -18,6 +19,8 @@ type Get struct {
 	// IfMatchText and RangeText are for error messages.
 	IfMatchText, RangeText string
 	IsDeadlineRequested    bool
+	// ConfirmationEnd, unless zero, is the end of the token's confirmation, which the client has asked for.
+	ConfirmationEnd time.Time
 }
 
 // suspendedGet is the httpserver.Continuation of a Get.

@@ -32,8 +32,10 @@ type Lookup struct {
 	resume      func(*eventloop.Task) // nil if a task waits for finished
 	encodedHead []byte
 	term        uint64 // that a quorum has confirmed, or 0
-	err         error
-	finished    eventloop.Event
+	// timeMs and elapsedMs are the group's times at the lookup, or 0.
+	timeMs, elapsedMs int64
+	err               error
+	finished          eventloop.Event
 }
 
 // LookUp returns the key's encoded head, which is empty if the key is absent.
@@ -66,6 +68,21 @@ func (l *Lookup) TakeResult() (encodedHead []byte, err error) {
 	}
 	encodedHead, l.encodedHead = l.encodedHead, nil
 	return encodedHead, nil
+}
+
+// GetLifetimeMs returns the time from the lookup to the first of head's expiries. It is 0 if the group has withheld a time.
+func (l *Lookup) GetLifetimeMs(head *wire.Head) int64 {
+	if head.ExpiresAtMs == 0 || l.timeMs == 0 || head.ElapsedExpiryMs != 0 && l.elapsedMs == 0 {
+		return 0
+	}
+	lifetimeMs := head.ExpiresAtMs - l.timeMs
+	if head.EarliestExpiryMs != 0 {
+		lifetimeMs = min(lifetimeMs, head.EarliestExpiryMs-l.timeMs)
+	}
+	if head.ElapsedExpiryMs != 0 {
+		lifetimeMs = min(lifetimeMs, head.ElapsedExpiryMs-l.elapsedMs)
+	}
+	return max(lifetimeMs, 0)
 }
 
 // lookupBatch is the lookups of one request to one group.
@@ -143,7 +160,7 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	b.client.recordGroupTime(b.groupID, response.GetElapsedMs(), b.startedAt, time.Second)
 	keyIndex, continuations := 0, make([]func(*eventloop.Task), 0, len(b.lookups))
 	for _, item := range b.lookups {
-		item.LeaderID = b.leader.NodeID
+		item.LeaderID, item.timeMs, item.elapsedMs = b.leader.NodeID, response.GetTimeMs(), response.GetElapsedMs()
 		if item.err, item.term = err, response.GetTerm(); err == nil && item.IndexKey != nil {
 			item.encodedHead, item.err = response.Heads[keyIndex], findRefusal(response, uint32(keyIndex))
 			if item.Value = nil; keyIndex < len(response.Values) {

@@ -7,7 +7,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
-// Authenticate returns what a tenant's or an admin token permits, and refuses a monitoring token.
+// Authenticate returns what a tenant's, an edge or an admin token permits, and refuses a monitoring token.
 func (r *Request) Authenticate(token []byte) (clustermap.Grant, error) {
 	defer r.EndStage(StageAuthenticate)
 	if err := r.CheckDeadline(); err != nil {
@@ -25,13 +25,33 @@ func (r *Request) Authenticate(token []byte) (clustermap.Grant, error) {
 	return grant, err
 }
 
+// SelectTenant follows Authenticate, for a request that names its tenant. An edge token then acts as that tenant's own.
+// An admin token is for backups and restores, so the tenant's rate limit and quota do not apply to it.
+func (r *Request) SelectTenant(tenantID uint64) (clustermap.Grant, error) {
+	if !r.grant.IsEdge && !r.grant.IsAdmin() {
+		return r.grant, tenants.CheckAdmin(r.grant)
+	}
+	tenant, err := r.FindTenantByID(tenantID)
+	if r.grant.IsEdge {
+		r.grant.Tenant = tenant
+		return r.grant, err
+	}
+	grant := r.grant
+	grant.Tenant = clustermap.Account{ID: tenant.ID, Name: tenant.Name}
+	return grant, err
+}
+
+// GetConfirmationEnd precedes Authenticate. It returns the time until which this gateway may accept the token without
+// new evidence.
+func (r *Request) GetConfirmationEnd() time.Time { return r.admitter.Directory.GetConfirmationEnd() }
+
 // ConfirmGrant repeats Authenticate if bytes of the request have arrived since. A slow body may outlast its token or tenant.
 func (r *Request) ConfirmGrant() error {
 	if len(r.token) == 0 || r.tokenDeadline.Equal(r.Deadline) {
 		return nil
 	}
 	grant, err := r.admitter.Directory.Authenticate(r.Task, r.token, time.Now(), r.Deadline)
-	if err == nil && grant.IsAdmin() && r.Tenant.ID != 0 {
+	if err == nil && grant.Tenant.ID == 0 && r.Tenant.ID != 0 {
 		_, err = r.FindTenantByID(r.Tenant.ID)
 	}
 	if err == nil {

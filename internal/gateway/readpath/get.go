@@ -55,7 +55,7 @@ func (r *Reader) finishGet() GetResult {
 		if head.Version != failedVersion {
 			rounds.Restart()
 		}
-		result := GetResult{Head: head}
+		result := GetResult{Head: head, LifetimeMs: r.lookup.GetLifetimeMs(head)}
 		result.Outcome, result.Range = r.get.selectValue(head)
 		if result.Outcome != OutcomeWholeValue && result.Outcome != OutcomeRange {
 			return result

@@ -13,6 +13,8 @@ type GetRequest struct {
 	// OmitsValue asks only for the head.
 	OmitsValue           bool
 	IfMatch, IfNoneMatch VersionSet
+	// CachedHash, unless zero, names a value that the client holds.
+	CachedHash body.Hash
 	// Range applies unless IfRange is present and lacks the key's version.
 	Range   ByteRange
 	IfRange VersionSet
@@ -54,7 +56,7 @@ const (
 	OutcomeWholeValue GetOutcome = iota
 	OutcomeRange
 	OutcomeHeadOnly
-	OutcomeNotModified     // IfNoneMatch has the version
+	OutcomeNotModified     // IfNoneMatch has the version, or CachedHash the hash
 	OutcomeConditionFailed // IfMatch lacks the version
 	OutcomeEmptyRange
 	OutcomeValueTooLarge
@@ -67,6 +69,8 @@ type GetResult struct {
 	Head    *wire.Head
 	Range   body.Range // of Value
 	Value   Value
+	// LifetimeMs, for a key with an expiry, is the least time from the lookup to that.
+	LifetimeMs int64
 }
 
 // selectValue decides what the get returns of head.
@@ -75,7 +79,7 @@ func (g *GetRequest) selectValue(head *wire.Head) (GetOutcome, body.Range) {
 	switch {
 	case g.IfMatch.excludes(head.Version):
 		return OutcomeConditionFailed, body.Range{}
-	case g.IfNoneMatch.Contains(head.Version):
+	case g.IfNoneMatch.Contains(head.Version), g.CachedHash != body.Hash{} && g.CachedHash == body.Hash(head.Hash):
 		return OutcomeNotModified, body.Range{}
 	case g.OmitsValue:
 		return OutcomeHeadOnly, body.Range{}

@@ -67,6 +67,10 @@ func CheckAdmin(grant clustermap.Grant) error {
 	if grant.IsMonitoring() {
 		return apierror.Errorf(apierror.KindForbidden, "token_monitoring_only", "token %s permits only metrics and the status", grant.TokenID)
 	}
+	if grant.IsEdge {
+		return apierror.Errorf(apierror.KindForbidden, "admin_token_required",
+			"token %s is an edge token, which opens only the native tenant routes; expected an admin token", grant.TokenID)
+	}
 	if !grant.IsAdmin() {
 		return apierror.Errorf(apierror.KindForbidden, "admin_token_required", "token %s belongs to a tenant; expected an admin token", grant.TokenID)
 	}

@@ -171,6 +171,15 @@ func (d *Directory) isConfirmed(now time.Time) bool {
 	return d.isRecent(&d.confirmedAt, maxConfirmationAge, now)
 }
 
+// GetConfirmationEnd returns the time until which a token that the directory has after the call may be accepted.
+func (d *Directory) GetConfirmationEnd() time.Time {
+	confirmedAt := d.confirmedAt.value.Load()
+	if confirmedAt == nil || d.router.Pauses.WasDetectedSince(*confirmedAt) {
+		return time.Time{}
+	}
+	return confirmedAt.Add(maxConfirmationAge)
+}
+
 // waitForConfirmation returns nil once the directory is current enough for a request that arrived at now.
 // It waits only if no attempt has just failed, as after a start or a pause of this process.
 func (d *Directory) waitForConfirmation(task *eventloop.Task, now time.Time) error {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
-	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
@@ -39,8 +38,8 @@ func (d *Directory) FindByName(task *eventloop.Task, name string, deadline time.
 // FindByID returns the active tenant with tenantID, or 401 as its token would get.
 func (d *Directory) FindByID(task *eventloop.Task, tenantID uint64, deadline time.Time) (clustermap.Account, error) {
 	for isRefreshed := false; ; isRefreshed = true {
-		if tenant := d.tenants.FindByID(tenantID); tenant != nil && tenant.State == wire.TenantState_TENANT_STATE_ACTIVE {
-			return clustermap.GetAccount(tenant), nil
+		if account, ok := d.tenants.FindAccount(tenantID); ok {
+			return account, nil
 		}
 		if isRefreshed {
 			return clustermap.Account{}, apierror.Errorf(apierror.KindUnauthenticated, "tenant_deleted", "no active tenant has id %016x", tenantID)

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
@@ -58,6 +59,9 @@ func (r *request) serve(path []byte) (err error) {
 	r.attempt = r.identifyAttempt()
 	if r.grant, err = r.operation.Authenticate(r.token); err != nil {
 		return err
+	}
+	if r.grant.IsEdge {
+		return tenants.CheckAdmin(r.grant)
 	}
 	if err := r.checkConfinement(); err != nil {
 		return err
