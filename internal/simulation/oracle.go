@@ -190,7 +190,7 @@ func (w *world) observeReceipt(n *node, item *wire.StoreItem, data []byte, wasCo
 	if item.IsReverification && wasCorrupt {
 		w.reportViolation(CertifiedHeads, "%s reverified a corrupt copy of body %s", n.name, id)
 	}
-	if !item.IsReverification && body.Sum(data) != id.GetExpectedHash() {
+	if !item.IsReverification && id.Verify(data) != nil {
 		w.reportViolation(CertifiedHeads, "%s issued a receipt for bytes that do not match hash %s", n.name, id)
 	}
 	// A slow request may lose its copy once a fence has passed its epoch, because its receipt is then void.
@@ -206,7 +206,7 @@ func (w *world) observeFetch(n *node, ids []byte, sizes []int32, data []byte) {
 		if size < 0 {
 			continue
 		}
-		if err := body.Verify(data[:size], body.StorageID(ids[index*body.StorageIDSize:]).GetExpectedHash()); err != nil {
+		if err := body.StorageID(ids[index*body.StorageIDSize:]).Verify(data[:size]); err != nil {
 			w.reportViolation(VerifiedBodies, "%s sent a wrong body: %v", n.name, err)
 		}
 		data = data[size:]

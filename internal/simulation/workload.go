@@ -110,7 +110,9 @@ func (o *operation) isRead() bool {
 	return o.kind == kindGet || o.kind == kindList || o.kind == kindCopySource
 }
 
-func (o *operation) getBodyRef() body.Ref { return body.NewRef(o.hash, uint32(o.size)) }
+func (o *operation) getBodyRef() body.Ref {
+	return body.NewRef(o.hash, uint32(o.size), body.PlacedByHash)
+}
 
 // hasKnownValue is false for a copy until its commit is sent, and for an expiry update until its head is read.
 func (o *operation) hasKnownValue() bool { return o.hash != body.Hash{} }

@@ -26,8 +26,8 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // raiseHeaderVersion edits a little-endian header that ends with its CRC-32C.
-func raiseHeaderVersion(header []byte, versionOffset int) {
-	binary.LittleEndian.PutUint32(header[versionOffset:], newerVersion)
+func raiseHeaderVersion(header []byte, versionOffset int, version uint32) {
+	binary.LittleEndian.PutUint32(header[versionOffset:], version)
 	checksumOffset := len(header) - crc32.Size
 	binary.LittleEndian.PutUint32(header[checksumOffset:], crc32.Checksum(header[:checksumOffset], castagnoli))
 }
@@ -51,7 +51,7 @@ func TestNewerDataDirectoryIsRefusedAndUnchanged(t *testing.T) {
 	}{
 		{"control marker", "control-0", "replicas/consensus.json", newerMarkerVersion, raiseMarkerVersion},
 		{"control log", "control-0", "replicas/log/*.log", newerVersion, func(_ *testing.T, content []byte) []byte {
-			raiseHeaderVersion(content[:56], 4)
+			raiseHeaderVersion(content[:56], 4, newerVersion)
 			return content
 		}},
 		{"control map", "control-0", "map", newerVersion, func(_ *testing.T, content []byte) []byte {
@@ -59,9 +59,9 @@ func TestNewerDataDirectoryIsRefusedAndUnchanged(t *testing.T) {
 			binary.BigEndian.PutUint32(content, crc32.ChecksumIEEE(content[crc32.Size:]))
 			return content
 		}},
-		{"storage identity", "storage-0", "IDENTITY", newerVersion, func(_ *testing.T, content []byte) []byte {
-			raiseHeaderVersion(content[:40], 8)
-			raiseHeaderVersion(content[40:80], 8)
+		{"storage identity", "storage-0", "IDENTITY", newerMarkerVersion, func(_ *testing.T, content []byte) []byte {
+			raiseHeaderVersion(content[:40], 8, newerMarkerVersion)
+			raiseHeaderVersion(content[40:80], 8, newerMarkerVersion)
 			return content
 		}},
 	} {

@@ -50,9 +50,3 @@ func SumTree(data []byte) (Hash, Tree) {
 	}
 	return hasher.Finish()
 }
-
-// VerifyWithTree is Verify that also returns the Tree.
-func VerifyWithTree(data []byte, expected Hash) (Tree, error) {
-	actual, tree := SumTree(data)
-	return tree, compareHashes(actual, expected, len(data))
-}

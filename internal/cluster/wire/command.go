@@ -98,8 +98,12 @@ func (c *Command) checkStructure() error {
 		return fmt.Errorf("content_id is %d bytes, expected 0 or %d", len(identity.ContentId), RequestIDSize)
 	}
 	for _, mutation := range c.Mutations {
-		if put := mutation.GetPut(); put != nil && len(put.Body.GetHash()) != body.HashSize {
+		switch put := mutation.GetPut(); {
+		case put == nil:
+		case len(put.Body.GetHash()) != body.HashSize:
 			return fmt.Errorf("hash is %d bytes, expected %d", len(put.Body.GetHash()), body.HashSize)
+		case !body.Placement(put.Body.Placement).IsValidFor(put.Body.Size):
+			return fmt.Errorf("placement=%d is invalid for size=%d", put.Body.Placement, put.Body.Size)
 		}
 	}
 	return nil

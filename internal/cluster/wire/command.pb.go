@@ -404,11 +404,13 @@ func (*Mutation_ExpiryUpdate) isMutation_Kind() {}
 
 func (*Mutation_AbsentSource) isMutation_Kind() {}
 
-// Names a value's bytes. While it has no field for the storage id, that equals the hash.
+// Names a value's bytes.
 type BodyRef struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hash  []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Size  uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// A body.Placement. Like the receipts it may differ between attempts, so no fingerprint or content id covers it.
+	Placement     uint32 `protobuf:"varint,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *BodyRef) GetHash() []byte {
 func (x *BodyRef) GetSize() uint32 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *BodyRef) GetPlacement() uint32 {
+	if x != nil {
+		return x.Placement
 	}
 	return 0
 }
@@ -1114,10 +1123,11 @@ const file_internal_cluster_wire_command_proto_rawDesc = "" +
 	"\x06delete\x18\x04 \x01(\v2\x0e.certkv.DeleteH\x00R\x06delete\x12;\n" +
 	"\rexpiry_update\x18\x05 \x01(\v2\x14.certkv.ExpiryUpdateH\x00R\fexpiryUpdate\x12;\n" +
 	"\rabsent_source\x18\x06 \x01(\v2\x14.certkv.AbsentSourceH\x00R\fabsentSourceB\x06\n" +
-	"\x04kind\"1\n" +
+	"\x04kind\"O\n" +
 	"\aBodyRef\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\xc9\x01\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x1c\n" +
+	"\tplacement\x18\x03 \x01(\rR\tplacement\"\xc9\x01\n" +
 	"\x03Put\x12#\n" +
 	"\x04body\x18\x01 \x01(\v2\x0f.certkv.BodyRefR\x04body\x12#\n" +
 	"\rreceipt_epoch\x18\x02 \x01(\x04R\freceiptEpoch\x12!\n" +

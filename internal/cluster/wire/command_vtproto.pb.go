@@ -167,6 +167,7 @@ func (m *BodyRef) CloneVT() *BodyRef {
 	}
 	r := new(BodyRef)
 	r.Size = m.Size
+	r.Placement = m.Placement
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -687,6 +688,9 @@ func (this *BodyRef) EqualVT(that *BodyRef) bool {
 		return false
 	}
 	if this.Size != that.Size {
+		return false
+	}
+	if this.Placement != that.Placement {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1413,6 +1417,11 @@ func (m *BodyRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Placement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Placement))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
@@ -2253,6 +2262,9 @@ func (m *BodyRef) SizeVT() (n int) {
 	}
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
+	}
+	if m.Placement != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Placement))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3445,6 +3457,25 @@ func (m *BodyRef) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Size |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			m.Placement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Placement |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5821,6 +5852,25 @@ func (m *BodyRef) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Size |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			m.Placement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Placement |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

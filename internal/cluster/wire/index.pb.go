@@ -132,7 +132,7 @@ func (WriteStatus) EnumDescriptor() ([]byte, []int) {
 type Head struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The digest of the value. While a head has no field for the storage id, that equals the hash.
+	// The digest of the value.
 	Hash        []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Size        uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	ContentType string `protobuf:"bytes,4,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
@@ -145,6 +145,8 @@ type Head struct {
 	ElapsedExpiryMs int64 `protobuf:"varint,8,opt,name=elapsed_expiry_ms,json=elapsedExpiryMs,proto3" json:"elapsed_expiry_ms,omitempty"`
 	// What the key, content_type and metadata count against the quota. It is 0 in a head that format 1 wrote.
 	AttributeBytes uint32 `protobuf:"varint,9,opt,name=attribute_bytes,json=attributeBytes,proto3" json:"attribute_bytes,omitempty"`
+	// A body.Placement, which gives the storage id. From feature level 3 on.
+	Placement uint32 `protobuf:"varint,10,opt,name=placement,proto3" json:"placement,omitempty"`
 	// For a TTL that started at an uncertain time: its end if the earliest time was true. From feature level 3 on.
 	EarliestExpiryMs int64 `protobuf:"varint,14,opt,name=earliest_expiry_ms,json=earliestExpiryMs,proto3" json:"earliest_expiry_ms,omitempty"`
 	// With earliest_expiry_ms: AcceptedClock.outage_count at the start of the TTL, or 0 if that was in another group.
@@ -242,6 +244,13 @@ func (x *Head) GetElapsedExpiryMs() int64 {
 func (x *Head) GetAttributeBytes() uint32 {
 	if x != nil {
 		return x.AttributeBytes
+	}
+	return 0
+}
+
+func (x *Head) GetPlacement() uint32 {
+	if x != nil {
+		return x.Placement
 	}
 	return 0
 }
@@ -1363,9 +1372,11 @@ func (x *FindKeysRequest) GetLimit() uint32 {
 }
 
 type FindKeysResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	StorageIds    [][]byte               `protobuf:"bytes,2,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Keys       [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	StorageIds [][]byte               `protobuf:"bytes,2,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
+	// From the keys' heads. Release 33871786 omits them, and its storage ids equal the hashes.
+	Hashes        [][]byte `protobuf:"bytes,3,rep,name=hashes,proto3" json:"hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1421,13 @@ func (x *FindKeysResponse) GetKeys() [][]byte {
 func (x *FindKeysResponse) GetStorageIds() [][]byte {
 	if x != nil {
 		return x.StorageIds
+	}
+	return nil
+}
+
+func (x *FindKeysResponse) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
 	}
 	return nil
 }
@@ -1926,7 +1944,7 @@ var File_internal_cluster_wire_index_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
-	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/witness.proto\"\xfb\x02\n" +
+	"!internal/cluster/wire/index.proto\x12\x06certkv\x1a#internal/cluster/wire/witness.proto\"\x99\x03\n" +
 	"\x04Head\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x12\n" +
@@ -1936,7 +1954,9 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x06 \x01(\x03R\vexpiresAtMs\x12(\n" +
 	"\x10receipt_node_ids\x18\a \x03(\rR\x0ereceiptNodeIds\x12*\n" +
 	"\x11elapsed_expiry_ms\x18\b \x01(\x03R\x0felapsedExpiryMs\x12'\n" +
-	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\x12,\n" +
+	"\x0fattribute_bytes\x18\t \x01(\rR\x0eattributeBytes\x12\x1c\n" +
+	"\tplacement\x18\n" +
+	" \x01(\rR\tplacement\x12,\n" +
 	"\x12earliest_expiry_ms\x18\x0e \x01(\x03R\x10earliestExpiryMs\x12!\n" +
 	"\foutage_count\x18\x0f \x01(\x04R\voutageCount\"\xff\x01\n" +
 	"\rLookupRequest\x12\x19\n" +
@@ -2030,11 +2050,12 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vstorage_ids\x18\x02 \x03(\fR\n" +
 	"storageIds\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"G\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"_\n" +
 	"\x10FindKeysResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1f\n" +
 	"\vstorage_ids\x18\x02 \x03(\fR\n" +
-	"storageIds\"L\n" +
+	"storageIds\x12\x16\n" +
+	"\x06hashes\x18\x03 \x03(\fR\x06hashes\"L\n" +
 	"\x12PurgeTenantRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x06R\btenantId\"K\n" +

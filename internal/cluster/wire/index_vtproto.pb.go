@@ -33,6 +33,7 @@ func (m *Head) CloneVT() *Head {
 	r.ExpiresAtMs = m.ExpiresAtMs
 	r.ElapsedExpiryMs = m.ElapsedExpiryMs
 	r.AttributeBytes = m.AttributeBytes
+	r.Placement = m.Placement
 	r.EarliestExpiryMs = m.EarliestExpiryMs
 	r.OutageCount = m.OutageCount
 	if rhs := m.Hash; rhs != nil {
@@ -524,6 +525,15 @@ func (m *FindKeysResponse) CloneVT() *FindKeysResponse {
 		}
 		r.StorageIds = tmpContainer
 	}
+	if rhs := m.Hashes; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Hashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -758,6 +768,9 @@ func (this *Head) EqualVT(that *Head) bool {
 		return false
 	}
 	if this.AttributeBytes != that.AttributeBytes {
+		return false
+	}
+	if this.Placement != that.Placement {
 		return false
 	}
 	if this.EarliestExpiryMs != that.EarliestExpiryMs {
@@ -1372,6 +1385,15 @@ func (this *FindKeysResponse) EqualVT(that *FindKeysResponse) bool {
 			return false
 		}
 	}
+	if len(this.Hashes) != len(that.Hashes) {
+		return false
+	}
+	for i, vx := range this.Hashes {
+		vy := that.Hashes[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1685,6 +1707,11 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestExpiryMs))
 		i--
 		dAtA[i] = 0x70
+	}
+	if m.Placement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Placement))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.AttributeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttributeBytes))
@@ -2817,6 +2844,15 @@ func (m *FindKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Hashes) > 0 {
+		for iNdEx := len(m.Hashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Hashes[iNdEx])
+			copy(dAtA[i:], m.Hashes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hashes[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.StorageIds) > 0 {
 		for iNdEx := len(m.StorageIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.StorageIds[iNdEx])
@@ -3377,6 +3413,9 @@ func (m *Head) SizeVT() (n int) {
 	if m.AttributeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttributeBytes))
 	}
+	if m.Placement != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Placement))
+	}
 	if m.EarliestExpiryMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestExpiryMs))
 	}
@@ -3812,6 +3851,12 @@ func (m *FindKeysResponse) SizeVT() (n int) {
 	}
 	if len(m.StorageIds) > 0 {
 		for _, b := range m.StorageIds {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Hashes) > 0 {
+		for _, b := range m.Hashes {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4305,6 +4350,25 @@ func (m *Head) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AttributeBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			m.Placement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Placement |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7315,6 +7379,38 @@ func (m *FindKeysResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.StorageIds = append(m.StorageIds, make([]byte, postIndex-iNdEx))
 			copy(m.StorageIds[len(m.StorageIds)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hashes = append(m.Hashes, make([]byte, postIndex-iNdEx))
+			copy(m.Hashes[len(m.Hashes)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8891,6 +8987,25 @@ func (m *Head) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AttributeBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			m.Placement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Placement |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11868,6 +11983,37 @@ func (m *FindKeysResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 				return io.ErrUnexpectedEOF
 			}
 			m.StorageIds = append(m.StorageIds, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hashes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hashes = append(m.Hashes, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -50,7 +50,10 @@ func (c *call) findKeys(bodies scheduler.Bodies) (keys []api.MissingKey, isTrunc
 	for _, response := range responses {
 		for index, indexKey := range response.GetKeys() {
 			tenantID, key := wire.SplitIndexKey(indexKey)
-			hash := body.StorageID(response.StorageIds[index]).GetExpectedHash()
+			hash := body.Hash(response.StorageIds[index])
+			if index < len(response.Hashes) {
+				hash = body.Hash(response.Hashes[index])
+			}
 			keys = append(keys, api.MissingKey{Tenant: formatKeyOwner(tenantID, c.state.Tenants.FindByID(tenantID)), Key: string(key), Hash: hash.String()})
 		}
 	}

@@ -3,8 +3,10 @@ package index
 import (
 	"slices"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/receipt"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -32,6 +34,10 @@ func (c *certifier) logCommand(pending *pendingCommand) *wire.LoggedCommand {
 
 func (c *certifier) checkReceipts(check *wire.ReceiptCheck, put *wire.Put, receipts []*wire.Receipt) {
 	check.NodeIds, check.DomainCount, check.IsMapBehind = check.NodeIds[:0], 0, put.ReceiptEpoch > c.clusterMap.Epoch
+	// An entry below feature level 3 has no room for a placement, and a replica of release 33871786 would ignore one.
+	if put.Body.Placement != uint32(body.PlacedByHash) && !c.clusterMap.HasFeatureLevel(release.FeatureLevel3) {
+		check.IsMapBehind = true
+	}
 	ref := put.GetBodyRef()
 	claim := receipt.Claim{StorageID: ref.StorageID, Size: ref.Size, Epoch: put.ReceiptEpoch}
 	// The map shows the members at the receipts' epoch only if they have not changed since.

@@ -54,7 +54,7 @@ type Upload struct {
 }
 
 // GetBodyRef returns where and how the upload is stored.
-func (u *Upload) GetBodyRef() body.Ref { return body.NewRef(u.Hash, uint32(u.Size)) }
+func (u *Upload) GetBodyRef() body.Ref { return body.NewRef(u.Hash, uint32(u.Size), body.PlacedByHash) }
 
 // Release ends one use of the upload.
 func (u *Upload) Release() {

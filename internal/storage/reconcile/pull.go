@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage/segment"
 )
@@ -163,7 +162,7 @@ func (r *Reconciler) verifyBodies(pending []reference, sizes []int32, attachment
 		if size >= 0 {
 			data := attachment[:size]
 			attachment = attachment[size:]
-			if body.Verify(data, pending[index].id.GetExpectedHash()) == nil {
+			if pending[index].id.Verify(data) == nil {
 				result.bodies = append(result.bodies, segment.Body{StorageID: pending[index].id, Data: data})
 				result.byteCount += len(data)
 				continue

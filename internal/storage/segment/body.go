@@ -16,7 +16,7 @@ import (
 // thread wakeups, so a slice is as large as the disk scheduler allows, up to maxReceiveSliceBytes.
 const maxReceiveSliceBytes = 4 << 20
 
-// Body is one value to store. StorageID must equal body.ComputeStorageID(Data): recovery recomputes it.
+// Body is one value to store. StorageID.Verify must accept Data: recovery recomputes all but the prefix of the id.
 type Body struct {
 	StorageID body.StorageID
 	// Data lacks the bytes that ReceiveBody has written to file.
@@ -34,6 +34,7 @@ type Body struct {
 func (s *Store) ReceiveBody(source io.Reader, size int, expected body.StorageID) (value Body, err error) {
 	value = Body{StorageID: expected, checksum: checksumBody(expected, nil), hasChecksum: true}
 	var hasher body.Hasher
+	totalSize := size
 	receive := func(destination []byte) error {
 		return body.ReadChunks(source, destination, func(chunk []byte, _ int) error {
 			hasher.AddChunk(chunk)
@@ -53,7 +54,9 @@ func (s *Store) ReceiveBody(source io.Reader, size int, expected body.StorageID)
 		err = receive(value.Data)
 	}
 	if err == nil {
-		value.tree, err = hasher.Verify(expected.GetExpectedHash())
+		var hash body.Hash
+		hash, value.tree = hasher.Finish()
+		err = expected.VerifyHash(hash, totalSize)
 	}
 	if err != nil {
 		value.Release()

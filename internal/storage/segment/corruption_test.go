@@ -18,8 +18,8 @@ import (
 func makeNestedBody(options Options, offset uint32) Body {
 	file := identity{options.ClusterID, options.NodeID, 1}
 	offset += recordHeaderSize
-	data := file.appendRecord(nil, offset, makeBody(77, 20))
-	data = file.appendRecord(data, offset+uint32(len(data)), makeBody(78, 60))[:len(data)+recordHeaderSize]
+	data := file.appendRecord(nil, offset, makeBody(77, 20), false)
+	data = file.appendRecord(data, offset+uint32(len(data)), makeBody(78, 60), false)[:len(data)+recordHeaderSize]
 	return Body{StorageID: body.ComputeStorageID(data), Data: data}
 }
 
@@ -195,7 +195,7 @@ func TestMissingFileCountsAsCorrupt(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	file := identity{fileID: 1}
-	records := file.appendRecord(file.appendTo(nil), identitySize, makeBody(0, 30))
+	records := file.appendRecord(file.appendTo(nil), identitySize, makeBody(0, 30), false)
 	var builder footerBuilder
 	builder.addEntry(file.scanRecords(records)[0])
 	f.Add(records)

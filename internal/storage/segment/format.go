@@ -17,8 +17,10 @@ import (
 
 // README.md describes the layouts that this file encodes.
 const (
-	formatVersion = 2
-	formatMagic   = "certkvbd"
+	// formatVersion is that of the data files, and of the marker until a record has a prefix.
+	formatVersion       = 2
+	prefixFormatVersion = 4
+	formatMagic         = "certkvbd"
 
 	identitySize      = 40
 	recordHeaderSize  = 12
@@ -33,6 +35,10 @@ const (
 	largeSuffix     = ".body"
 	temporarySuffix = ".tmp"
 	unsealedSuffix  = ".unsealed"
+
+	// With prefixFlag, the first word of a record holds the prefix of the storage id above a size of prefixShift bits.
+	prefixFlag  = 1 << 31
+	prefixShift = 14
 
 	// largeOffset is the location.offset of a body that has its own file.
 	largeOffset = math.MaxUint32
@@ -100,10 +106,12 @@ func (i identity) withFileID(fileID uint32) identity {
 	return i
 }
 
-func (i identity) appendTo(output []byte) []byte {
+func (i identity) appendTo(output []byte) []byte { return i.appendWithVersion(output, formatVersion) }
+
+func (i identity) appendWithVersion(output []byte, version uint32) []byte {
 	start := len(output)
 	output = append(output, formatMagic...)
-	output = binary.LittleEndian.AppendUint32(output, formatVersion)
+	output = binary.LittleEndian.AppendUint32(output, version)
 	output = append(output, i.clusterID[:]...)
 	output = binary.LittleEndian.AppendUint32(output, i.nodeID)
 	output = binary.LittleEndian.AppendUint32(output, i.fileID)
@@ -117,8 +125,8 @@ func (i identity) verify(encoded []byte) error {
 		binary.LittleEndian.Uint32(encoded[36:]) != crc32.Checksum(encoded[:36], castagnoli) {
 		return errDamaged
 	}
-	if version := binary.LittleEndian.Uint32(encoded[8:]); version > formatVersion {
-		return fmt.Errorf("%w: format version is %d, this program supports up to %d", ErrWrongDirectory, version, formatVersion)
+	if version := binary.LittleEndian.Uint32(encoded[8:]); version > prefixFormatVersion {
+		return fmt.Errorf("%w: format version is %d, this program supports up to %d", ErrWrongDirectory, version, prefixFormatVersion)
 	}
 	actual := identity{[16]byte(encoded[12:28]), binary.LittleEndian.Uint32(encoded[28:]), binary.LittleEndian.Uint32(encoded[32:])}
 	if actual.clusterID != i.clusterID || actual.nodeID != i.nodeID {
@@ -142,11 +150,25 @@ func (i identity) checksumHeader(offset uint32, header []byte) uint32 {
 	return uint32(xxhash.Sum64(input[:]))
 }
 
-func (i identity) appendRecord(output []byte, offset uint32, value Body) []byte {
-	output = binary.LittleEndian.AppendUint32(output, uint32(len(value.Data)))
+// appendRecord takes hasPrefixes, which needs a marker of prefixFormatVersion.
+func (i identity) appendRecord(output []byte, offset uint32, value Body, hasPrefixes bool) []byte {
+	sizeWord := uint32(len(value.Data))
+	if hasPrefixes && sizeWord <= body.MaxChosenSize {
+		sizeWord |= prefixFlag | uint32(value.StorageID.GetPlacement().GetPrefix())<<prefixShift
+	}
+	output = binary.LittleEndian.AppendUint32(output, sizeWord)
 	output = binary.LittleEndian.AppendUint32(output, value.getChecksum())
 	output = binary.LittleEndian.AppendUint32(output, i.checksumHeader(offset, output[len(output)-8:]))
 	return append(output, value.Data...)
+}
+
+// decodeSizeWord takes the start of a record.
+func decodeSizeWord(header []byte) (size int64, placement body.Placement) {
+	word := binary.LittleEndian.Uint32(header)
+	if word&prefixFlag == 0 {
+		return int64(word), body.PlacedByHash
+	}
+	return int64(word % (1 << prefixShift)), body.ChoosePlacement(uint16(word >> prefixShift))
 }
 
 // decodeRecord parses the record at the start of input, which was read at offset. It verifies the
@@ -155,7 +177,7 @@ func (i identity) decodeRecord(input []byte, offset uint32) (data []byte, checks
 	if len(input) < recordHeaderSize {
 		return nil, 0, false
 	}
-	size := int64(binary.LittleEndian.Uint32(input))
+	size, _ := decodeSizeWord(input)
 	if size > int64(len(input)-recordHeaderSize) || binary.LittleEndian.Uint32(input[8:]) != i.checksumHeader(offset, input) {
 		return nil, 0, false
 	}
@@ -176,7 +198,7 @@ func (i identity) decodeCopy(stored entry, extent []byte) (data []byte, valid bo
 }
 
 // scanRecords returns the intact records of a whole segment, searching byte by byte after damage.
-// Each id is computed from the data, so no file content can give a name to the wrong bytes.
+// All but the prefix of each id is computed from the data, so no file content can give a name to the wrong bytes.
 func (i identity) scanRecords(content []byte) (entries []entry) {
 	var zeros [256]byte
 	for offset := identitySize; offset < len(content); {
@@ -186,7 +208,8 @@ func (i identity) scanRecords(content []byte) (entries []entry) {
 			continue
 		}
 		if data, checksum, valid := i.decodeRecord(content[offset:], uint32(offset)); valid {
-			if id := body.ComputeStorageID(data); checksum == checksumBody(id, data) {
+			_, placement := decodeSizeWord(content[offset:])
+			if id := body.Sum(data).GetStorageID(placement); checksum == checksumBody(id, data) {
 				entries = append(entries, entry{id, location{i.fileID, uint32(offset), uint32(len(data))}})
 				offset += recordHeaderSize + len(data)
 				continue

@@ -5,16 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 // checkMarker refuses the directory of another node or a newer release. It rewrites a marker that is missing or
 // damaged, and one of an older format version, so that older releases refuse the directory.
 func (s *Store) checkMarker(names []string) error {
-	expected := s.identity.appendTo(s.identity.appendTo(nil))
-	content, err := s.readNamedExtent(markerName, 0, int64(len(expected)))
+	content, err := s.readNamedExtent(markerName, 0, 2*identitySize)
+	raised := s.encodeMarker(prefixFormatVersion)
+	s.hasPrefixes = bytes.Contains(content, raised[:identitySize])
+	expected := s.encodeMarker(formatVersion)
+	if s.hasPrefixes {
+		expected = raised
+	}
 	if bytes.Equal(content, expected) {
 		return nil
 	}
@@ -34,6 +41,35 @@ func (s *Store) checkMarker(names []string) error {
 		return err
 	}
 	return s.createFileAtomically(markerName, expected)
+}
+
+func (s *Store) encodeMarker(version uint32) []byte {
+	return bytes.Repeat(s.identity.appendWithVersion(nil, version), 2)
+}
+
+// enablePrefixesFor raises the marker's version before the first record with a chosen prefix, which an older release
+// would drop as damaged. It writes in place, so that a full disk cannot prevent it. It requires writerMutex.
+func (s *Store) enablePrefixesFor(records []record) error {
+	if s.hasPrefixes || !slices.ContainsFunc(records, record.hasChosenPrefix) {
+		return nil
+	}
+	file, err := s.options.FS.OpenReadWrite(s.getPath(markerName), writeCategory)
+	if err != nil {
+		return s.classifyWriteError("open "+markerName, err)
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(s.encodeMarker(prefixFormatVersion), 0); err != nil {
+		return s.classifyWriteError("write "+markerName, err)
+	}
+	if err := file.SyncData(); err != nil {
+		return s.failDisk("fsync "+markerName, err)
+	}
+	s.hasPrefixes = true
+	return nil
+}
+
+func (r record) hasChosenPrefix() bool {
+	return len(r.Data) <= body.MaxChosenSize && body.ComputeStorageID(r.Data) != r.StorageID
 }
 
 // verifyDataFiles fails if a data file has a foreign identity, or if none has an intact one and some are unreadable.

@@ -67,7 +67,8 @@ func (s *Store) verifyBody(id body.StorageID) (size int, tree body.Tree, err err
 
 // verifyData compares the data of a copy with its hash, and repairs the copy's tree if they match.
 func (s *Store) verifyData(stored entry, data []byte) (body.Tree, error) {
-	tree, err := body.VerifyWithTree(data, stored.id.GetExpectedHash())
+	hash, tree := body.SumTree(data)
+	err := stored.id.VerifyHash(hash, len(data))
 	if err == nil {
 		s.repairTree(stored, tree)
 	}

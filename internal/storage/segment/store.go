@@ -61,6 +61,7 @@ type Store struct {
 
 	writerMutex sync.Mutex
 	active      *segmentWriter // nil until the next append
+	hasPrefixes bool           // the marker has prefixFormatVersion
 
 	mutex       sync.RWMutex
 	index       *index

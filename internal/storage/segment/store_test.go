@@ -55,7 +55,7 @@ func TestBodiesOfEverySizeSurviveRestart(t *testing.T) {
 func TestOpenRefusesWrongDirectory(t *testing.T) {
 	t.Parallel()
 	newerIdentity := identity{}.appendTo(nil)
-	binary.LittleEndian.PutUint32(newerIdentity[8:], formatVersion+1)
+	binary.LittleEndian.PutUint32(newerIdentity[8:], prefixFormatVersion+1)
 	binary.LittleEndian.PutUint32(newerIdentity[36:], crc32.Checksum(newerIdentity[:36], castagnoli))
 	segmentPath := testDirectory + "/" + formatSegmentName(9)
 	for _, test := range []struct {
@@ -64,8 +64,8 @@ func TestOpenRefusesWrongDirectory(t *testing.T) {
 	}{
 		{"expected node 8", func(o *Options) { o.NodeID = 8 }},
 		{"of cluster 09", func(o *Options) { o.ClusterID[0] = 9 }},
-		{"format version is 3", func(o *Options) { overwriteBytes(t, o.FS, testDirectory+"/"+markerName, 0, newerIdentity) }},
-		{"format version is 3", func(o *Options) { overwriteBytes(t, o.FS, segmentPath, 0, newerIdentity) }},
+		{"format version is 5", func(o *Options) { overwriteBytes(t, o.FS, testDirectory+"/"+markerName, 0, newerIdentity) }},
+		{"format version is 5", func(o *Options) { overwriteBytes(t, o.FS, segmentPath, 0, newerIdentity) }},
 		{"written by node 3", func(o *Options) { overwriteBytes(t, o.FS, segmentPath, 0, identity{nodeID: 3}.appendTo(nil)) }},
 	} {
 		options := makeOptions(vfs.NewMem())

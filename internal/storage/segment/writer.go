@@ -53,6 +53,9 @@ func (s *Store) appendRecords(records []record) error {
 			return err
 		}
 	}
+	if err := s.enablePrefixesFor(records); err != nil {
+		return err
+	}
 	for len(records) > 0 {
 		if s.active == nil {
 			if err := s.createActiveSegment(); err != nil {
@@ -130,7 +133,7 @@ func (s *Store) writeRecords(records []record, byteCount int64) error {
 	for _, next := range records {
 		offset := uint32(start) + uint32(len(filled))
 		active.entries = append(active.entries, entry{next.StorageID, location{active.identity.fileID, offset, uint32(len(next.Data))}})
-		filled = active.identity.appendRecord(filled, offset, next.Body)
+		filled = active.identity.appendRecord(filled, offset, next.Body, s.hasPrefixes)
 	}
 	clear(staging[len(filled):])
 

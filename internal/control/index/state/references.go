@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
@@ -62,7 +63,8 @@ func (s *Snapshot) findNextReference(id body.StorageID, key []byte, isListed boo
 // FindKeys adds the owned keys that refer to id, also during a suspension, until response has limit keys.
 func (s *Snapshot) FindKeys(id body.StorageID, limit int, response *wire.FindKeysResponse) error {
 	keys := store.Bounds{Lower: store.AppendReferenceKey(nil, id, nil), Upper: []byte{store.ReferencePrefix + 1}}
-	return s.scan(keys, func(databaseKey, _ []byte) bool {
+	firstIndex := len(response.Keys)
+	err := s.scan(keys, func(databaseKey, _ []byte) bool {
 		key, hasID := bytes.CutPrefix(databaseKey, keys.Lower)
 		if !hasID || len(response.Keys) >= limit {
 			return false
@@ -72,4 +74,15 @@ func (s *Snapshot) FindKeys(id body.StorageID, limit int, response *wire.FindKey
 		}
 		return true
 	})
+	for _, key := range response.Keys[firstIndex:] {
+		hash := id[:]
+		err = cmp.Or(err, s.scanHeads(store.GetHeadBounds(&wire.Span{Start: key, End: append(bytes.Clone(key), 0)}), func(_, head []byte) bool {
+			if summary := store.ParseHeadSummary(head); summary.Exists() && summary.GetBodyRef().StorageID == id {
+				hash = bytes.Clone(summary.Hash)
+			}
+			return false
+		}))
+		response.Hashes = append(response.Hashes, hash)
+	}
+	return err
 }

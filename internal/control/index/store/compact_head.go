@@ -14,9 +14,12 @@ import (
 const (
 	nodeCountMask        = 0x03
 	noAttributeBytesFlag = 0x04
-	reservedFlags        = 0x78
+	chosenPrefixFlag     = 0x08
+	reservedFlags        = 0x70
 	compactFlag          = 0x80
 )
+
+const chosenPrefixSize = body.ChosenPrefixLength / 8
 
 // HeadCodec converts between a head and its record in the database. Only the database has compact heads: caches, log
 // entries and messages have an encoded wire.Head, which Decode restores byte for byte. So the format of a record
@@ -43,6 +46,10 @@ func (c *HeadCodec) Encode(key, head []byte) []byte {
 	}
 	record := binary.AppendUvarint(append(c.record[:0], flags), summary.Version)
 	record = append(binary.AppendUvarint(record, uint64(summary.Size)), summary.Hash...)
+	if summary.Placement != body.PlacedByHash {
+		record[0] |= chosenPrefixFlag
+		record = binary.BigEndian.AppendUint16(record, summary.Placement.GetPrefix())
+	}
 	record = appendExpiry(append(record, nodeIDs...), summary.Expiry)
 	c.record = append(append(record, attributes...), laterFields...)
 	if !bytes.Equal(c.Decode(key, c.record), head) {
@@ -60,8 +67,14 @@ func (c *HeadCodec) Decode(key, record []byte) []byte {
 	if !hasNumbers || len(rest) < body.HashSize {
 		return record
 	}
-	hash := rest[:body.HashSize]
-	nodeIDs, rest, hasNodeIDs := cutVarints(rest[body.HashSize:], int(record[0]&nodeCountMask))
+	hash, rest, placement := rest[:body.HashSize], rest[body.HashSize:], body.PlacedByHash
+	if record[0]&chosenPrefixFlag != 0 {
+		if len(rest) < chosenPrefixSize {
+			return record
+		}
+		placement, rest = body.ChoosePlacement(binary.BigEndian.Uint16(rest)), rest[chosenPrefixSize:]
+	}
+	nodeIDs, rest, hasNodeIDs := cutVarints(rest, int(record[0]&nodeCountMask))
 	if !hasNodeIDs {
 		return record
 	}
@@ -74,6 +87,7 @@ func (c *HeadCodec) Decode(key, record []byte) []byte {
 	if record[0]&noAttributeBytesFlag == 0 {
 		head = appendVarintField(head, attributeBytesTag, uint64(len(key)-wire.TenantIDSize+attributeBytes))
 	}
+	head = appendVarintField(head, placementTag, uint64(placement))
 	head = append(append(head, hashTag, body.HashSize), hash...)
 	head = append(appendVarintField(head, sizeTag, size), attributes...)
 	if len(nodeIDs) > 0 {

@@ -17,12 +17,15 @@ func TestCompactHeadsAreFrozen(t *testing.T) {
 	key, hash := wire.AppendIndexKey(nil, 7, []byte("key")), bytes.Repeat([]byte{0xab}, body.HashSize)
 	put := &wire.Put{Body: &wire.BodyRef{Hash: hash, Size: 1000}}
 	plain := AppendHead(nil, 300, Expiry{}, AppendHeadContent(nil, key, put, []uint32{1, 200}))
+	chosen := &wire.Put{Body: &wire.BodyRef{Hash: hash, Size: 1000, Placement: uint32(body.ChoosePlacement(0x1234))}}
+	placed := AppendHead(nil, 300, Expiry{}, AppendHeadContent(nil, key, chosen, []uint32{1, 200}))
 	put.ContentType, put.Metadata = "a/b", []byte("[]")
 	full := AppendHead(nil, 1, Expiry{ExpiresAtMs: 2, ElapsedExpiryMs: 3, EarliestExpiryMs: 4, OutageCount: 5}, AppendHeadContent(nil, key, put, []uint32{1, 2, 3}))
 	formatOne, err := (&wire.Head{Version: 9, Hash: hash, ReceiptNodeIds: []uint32{1, 2}}).MarshalVT()
 	require.NoError(t, err)
 	for expected, head := range map[string][]byte{
 		"82ac02e807" + hex.EncodeToString(hash) + "01c801":                                           plain,
+		"8aac02e807" + hex.EncodeToString(hash) + "1234" + "01c801":                                  placed,
 		"8301e807" + hex.EncodeToString(hash) + "010203" + "3002400370047805" + "2203612f622a025b5d": full,
 		"860900" + hex.EncodeToString(hash) + "0102":                                                 formatOne,
 	} {
@@ -40,6 +43,7 @@ func drawHead(t *rapid.T) (key, head []byte) {
 		Body:        &wire.BodyRef{Hash: drawBytes("hash", body.HashSize, body.HashSize), Size: rapid.Uint32().Draw(t, "size")},
 		ContentType: string(drawBytes("content type", 0, 200)), Metadata: drawBytes("metadata", 0, 200),
 	}
+	put.Body.Placement = rapid.Uint32Max(1<<body.ChosenPrefixLength).Draw(t, "placement")
 	nodeIDs := rapid.SliceOfN(rapid.Uint32(), 0, 5).Draw(t, "node ids")
 	expiry := Expiry{ExpiresAtMs: drawTime(), ElapsedExpiryMs: drawTime(), EarliestExpiryMs: drawTime(), OutageCount: uint64(drawTime())}
 	return key, AppendHead(nil, rapid.Uint64Min(1).Draw(t, "version"), expiry, AppendHeadContent(nil, key, put, nodeIDs))
@@ -49,7 +53,7 @@ func TestEveryHeadBecomesCompactAndIsRestored(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		key, head := drawHead(t)
 		if rapid.Bool().Draw(t, "has a later field") {
-			head = append(head, 10<<3, 1)
+			head = append(head, 11<<3, 1)
 		}
 		record := new(HeadCodec).Encode(key, head)
 		require.True(t, IsCompactHead(record))

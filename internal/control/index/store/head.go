@@ -13,7 +13,7 @@ import (
 
 // A head is an encoded wire.Head, so that a lookup returns it as it is cached. HeadCodec converts it for the database.
 // Its fields have a fixed order that starts with those of its summary: version, expires_at_ms, elapsed_expiry_ms,
-// earliest_expiry_ms, outage_count, attribute_bytes, hash and size.
+// earliest_expiry_ms, outage_count, attribute_bytes, placement, hash and size.
 const (
 	versionTag        = 1 << 3
 	hashTag           = 2<<3 | 2
@@ -24,6 +24,7 @@ const (
 	receiptNodeIDsTag = 7<<3 | 2
 	elapsedExpiryTag  = 8 << 3
 	attributeBytesTag = 9 << 3
+	placementTag      = 10 << 3
 	earliestExpiryTag = 14 << 3
 	outageCountTag    = 15 << 3
 )
@@ -39,6 +40,7 @@ type HeadSummary struct {
 	Hash           []byte
 	Size           uint32
 	AttributeBytes uint32
+	Placement      body.Placement
 	Length         int // of the encoded summary
 }
 
@@ -47,12 +49,13 @@ func ParseHeadSummary(head []byte) HeadSummary {
 	version, rest := consumeVarintField(head, versionTag)
 	parsed, rest := consumeExpiry(rest)
 	attributeBytes, rest := consumeVarintField(rest, attributeBytesTag)
+	placement, rest := consumeVarintField(rest, placementTag)
 	if len(rest) < 2+body.HashSize || rest[0] != hashTag {
 		return HeadSummary{}
 	}
 	hash := rest[2 : 2+body.HashSize]
 	size, rest := consumeVarintField(rest[2+body.HashSize:], sizeTag)
-	return HeadSummary{parsed, version, hash, uint32(size), uint32(attributeBytes), len(head) - len(rest)}
+	return HeadSummary{parsed, version, hash, uint32(size), uint32(attributeBytes), body.Placement(placement), len(head) - len(rest)}
 }
 
 // ParseExpiry decodes only the expiry of a stored head.
@@ -113,9 +116,10 @@ func appendExpiry(destination []byte, end Expiry) []byte {
 
 // AppendHeadContent appends the fields of a head that an expiry update keeps.
 func AppendHeadContent(destination, key []byte, put *wire.Put, receiptNodeIDs []uint32) []byte {
-	// attribute_bytes belongs to the summary, so it precedes the fields with lower numbers.
+	// attribute_bytes and placement belong to the summary, so they precede the fields with lower numbers.
 	attributeBytes := len(key) - wire.TenantIDSize + len(put.ContentType) + len(put.Metadata)
 	destination = binary.AppendUvarint(append(destination, attributeBytesTag), uint64(attributeBytes))
+	destination = appendVarintField(destination, placementTag, uint64(put.Body.Placement))
 	destination = append(append(destination, hashTag, body.HashSize), put.Body.Hash...)
 	destination = appendVarintField(destination, sizeTag, uint64(put.Body.Size))
 	if put.ContentType != "" {
@@ -142,13 +146,19 @@ func GetHeadContent(head []byte) []byte {
 }
 
 // GetBodyRef requires that the head exists.
-func (i HeadSummary) GetBodyRef() body.Ref { return body.NewRef(body.Hash(i.Hash), i.Size) }
+func (i HeadSummary) GetBodyRef() body.Ref {
+	return body.NewRef(body.Hash(i.Hash), i.Size, i.Placement)
+}
 
-// SharesBody reports whether both heads have one storage id, or both are absent.
-func (i HeadSummary) SharesBody(other HeadSummary) bool { return bytes.Equal(i.Hash, other.Hash) }
+// SharesBody reports whether both heads have one hash and one storage id, or both are absent.
+func (i HeadSummary) SharesBody(other HeadSummary) bool {
+	return bytes.Equal(i.Hash, other.Hash) && (len(i.Hash) == 0 || i.GetBodyRef().StorageID == other.GetBodyRef().StorageID)
+}
 
 // SummarizeBody returns what SharesBody needs of the head that put creates. It takes nil for a delete.
-func SummarizeBody(put *wire.Put) HeadSummary { return HeadSummary{Hash: put.GetBody().GetHash()} }
+func SummarizeBody(put *wire.Put) HeadSummary {
+	return HeadSummary{Hash: put.GetBody().GetHash(), Placement: body.Placement(put.GetBody().GetPlacement())}
+}
 
 // Exists is false for an absent key.
 func (i HeadSummary) Exists() bool { return i.Version != 0 }
