@@ -79,23 +79,28 @@ def partition_domain(cluster, generator):
     await_health(cluster, generator, "domain-heal")
 
 
+def restart_domain(cluster, domain, names):
+    """Stops the nodes `names` during a maintenance of their domain, and starts each as soon as it has exited."""
+    cluster.run_command("maintenance", "start", "--domain", f"d{domain}")
+    pending_names = list(names)
+    for name in pending_names:
+        cluster.signal_node(name, signal.SIGTERM)
+    deadline = time.monotonic() + 60
+    while pending_names:
+        require_setup(time.monotonic() < deadline, f"nodes={pending_names} did not exit within 60 s")
+        for name in [name for name in pending_names if not cluster.is_running(name)]:
+            cluster.start_nodes(name)
+            pending_names.remove(name)
+        time.sleep(0.05)
+    print(f"is_healthy={cluster.run_command('status', '--wait', '100s', check=False)}")
+    cluster.run_command("maintenance", "end", "--domain", f"d{domain}")
+    time.sleep(2)
+
+
 def restart_in_turn(cluster, generator):
     for domain in range(len(cluster.control_names)):
         with generator.measure_phase(f"rolling-d{domain}"):
-            cluster.run_command("maintenance", "start", "--domain", f"d{domain}")
-            pending_names = cluster.list_domain(domain)
-            for name in pending_names:
-                cluster.signal_node(name, signal.SIGTERM)
-            deadline = time.monotonic() + 60
-            while pending_names:
-                require_setup(time.monotonic() < deadline, f"nodes={pending_names} did not exit within 60 s")
-                for name in [name for name in pending_names if not cluster.is_running(name)]:
-                    cluster.start_nodes(name)
-                    pending_names.remove(name)
-                time.sleep(0.05)
-            print(f"is_healthy={cluster.run_command('status', '--wait', '100s', check=False)}")
-            cluster.run_command("maintenance", "end", "--domain", f"d{domain}")
-            time.sleep(2)
+            restart_domain(cluster, domain, cluster.list_domain(domain))
 
 
 def restart_all(cluster, generator):
