@@ -14,10 +14,9 @@ import (
 )
 
 const (
-	// A move is canceled if one chunk, the whole copy, or the part during which writes wait takes this long.
+	// A move is canceled if one chunk, or the part during which writes wait, takes this long.
 	// A chunk also gets getSendDuration.
 	chunkTimeout  = 10 * time.Second
-	copyTimeout   = 2 * time.Hour
 	frozenTimeout = time.Second
 
 	// The target cannot tell a delayed chunk from one with a wrong time, and refuses both. So such a chunk is exported again.
@@ -93,22 +92,24 @@ func isDecided(source *wire.StepMoveResponse) bool {
 // copySpan returns nil once the target has the final chunk. It freezes the source only after the target
 // has caught up, so that writes wait only for the changes of the last few milliseconds.
 func (d *driver) copySpan(ctx context.Context) error {
-	ctx, cancel := d.options.Clock.WithTimeout(ctx, copyTimeout)
-	defer cancel()
+	progress, err := d.startProgress(ctx)
+	if err != nil {
+		return err
+	}
 	target, err := d.importChunk(ctx, nil)
 	if err != nil {
 		return err
 	}
-	if target, err = d.copyChunks(ctx, target, (*wire.MoveChunk).GetIsCaughtUp); err != nil {
+	if target, err = d.copyChunks(ctx, target, progress, (*wire.MoveChunk).GetIsCaughtUp); err != nil {
 		return err
 	}
 	d.frozenAt = time.Now()
-	ctx, cancel = d.options.Clock.WithTimeout(ctx, frozenTimeout)
+	ctx, cancel := d.options.Clock.WithTimeout(ctx, frozenTimeout)
 	defer cancel()
 	if _, err = d.requestPhase(ctx, d.record.SourceGroupId, &wire.StepMoveRequest{Phase: wire.MovePhase_MOVE_PHASE_FROZEN}); err != nil {
 		return err
 	}
-	target, err = d.copyChunks(ctx, target, func(*wire.MoveChunk) bool { return false })
+	target, err = d.copyChunks(ctx, target, progress, func(*wire.MoveChunk) bool { return false })
 	if err == nil && target.Phase != wire.MovePhase_MOVE_PHASE_IMPORTED {
 		err = fmt.Errorf("target is in phase %s after the final chunk", target.Phase)
 	}
@@ -116,7 +117,8 @@ func (d *driver) copySpan(ctx context.Context) error {
 }
 
 // copyChunks continues until the target accepts no more chunks, or isLast is true for a chunk.
-func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLast func(*wire.MoveChunk) bool) (*wire.MoveProgress, error) {
+func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, progress *copyProgress, isLast func(*wire.MoveChunk) bool,
+) (*wire.MoveProgress, error) {
 	for staleCount := 0; target.Phase == wire.MovePhase_MOVE_PHASE_IMPORTING; {
 		startedAt := d.options.Clock.Now()
 		chunk, err := d.exportChunk(ctx, target.Cursor)
@@ -133,6 +135,9 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, isLa
 		}
 		if staleCount = 0; err != nil || isLast(chunk) {
 			return target, err
+		}
+		if err := progress.recordChunk(chunk, d.options.Clock.Now()); err != nil {
+			return nil, err
 		}
 		if index.HasMoreHeads(chunk) && !d.options.Clock.Sleep(ctx, headChunkPause) {
 			return nil, ctx.Err()
