@@ -27,3 +27,6 @@ var (
 
 // ReadStoredHeads is served by any replica, after a read barrier, from feature level 2 on. It ignores expiry.
 var ReadStoredHeads = rpc.NewMethod[LookupRequest, LookupResponse](215, "ReadStoredHeads", rpc.LaneControl, rpc.FromControl)
+
+// ListChanges is served from feature level 3 on.
+var ListChanges = rpc.NewMethod[ListChangesRequest, ListChangesResponse](254, "ListChanges", rpc.LaneData, rpc.FromGateway)

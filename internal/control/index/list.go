@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
@@ -12,7 +11,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
-	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
@@ -33,10 +31,7 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		reply(nil, err)
 		return
 	}
-	l := &list{group: g, request: request, page: state.NewListPage(request, clock), reply: reply}
-	if request.TimeoutMs > 0 {
-		l.deadline = s.options.Runtime.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
-	}
+	l := &list{group: g, request: request, page: state.NewListPage(request, clock), deadline: s.getCallerDeadline(request.TimeoutMs), reply: reply}
 	if request.ConfirmedTerm == status.Term {
 		l.readCache(nil)
 		return
@@ -78,8 +73,7 @@ func (l *list) scanRest(err error) {
 		l.page.Response.ElapsedMs = g.getReportedElapsedMs(l.page.Clock)
 		l.reply(&l.page.Response, nil)
 	default:
-		tenantID := store.GetTenantID(slices.Concat(l.request.Start, make([]byte, wire.TenantIDSize))) // Start may be shorter.
-		g.service.scheduleScan(tenantID, l.deadline, l.scan, l.scanRest)
+		g.service.scheduleScan(l.request.Start, l.deadline, l.scan, l.scanRest)
 		return
 	}
 	buffer.Put(l.page.Response.Entries)

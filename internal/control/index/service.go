@@ -122,6 +122,7 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.ReportClock, s.ReportClock)
 	handle(server, wire.Commit, s.Commit)
 	handle(server, wire.ListKeys, s.ListKeys)
+	handle(server, wire.ListChanges, s.ListChanges)
 	handle(server, wire.ListReferences, func(request *wire.ListReferencesRequest, reply func(*wire.ListReferencesResponse, error)) {
 		if err := server.CheckBacklog(); err != nil {
 			reply(nil, err)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	if err != nil {
 		return nil, fmt.Errorf("decode index entry %d: %w", logged.Index, err)
 	}
-	entry := decoded.IndexEntry
+	entry, previousOwnership, previousSpans := decoded.IndexEntry, m.next.Ownership, m.next.GetOwnedSpans()
 	m.batch, m.next.AppliedIndex = batch, logged.Index
 	if err := m.raiseFeatureLevel(entry.FeatureLevel); err != nil {
 		return nil, fmt.Errorf("apply index entry %d: %w", logged.Index, err)
@@ -53,6 +54,10 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	m.results.writeRecords(batch, logged.Index)
 	m.results.removeExpired(batch, m.next.GetElapsedMs())
 	m.writeJournalRecord()
+	if m.next.Ownership != previousOwnership {
+		m.next.Changes.AddOwnershipChange(logged.Index, previousSpans, m.next.GetOwnedSpans())
+	}
+	m.next.Changes.EndEntry(logged.Index, m.next.GetElapsedMs())
 	return result, nil
 }
 
@@ -142,6 +147,10 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 	}
 	m.updateSecondaryIndexes(key, previous, next)
 	m.recordUsageChange(key, previous, next)
+	// Moves and purges change nothing that a tenant can read.
+	if m.next.Owns(key) && (next.Exists() || !m.Tenants.IsDeleted(store.GetTenantID(key))) {
+		m.next.Changes.AddChange(m.next.AppliedIndex, key, cmp.Or(next.Version, previous.Version), !next.Exists())
+	}
 }
 
 // updateSecondaryIndexes never sets a key that exists, because release 77eb4b2 removes these keys by SingleDelete.

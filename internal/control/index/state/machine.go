@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/index/changelog"
 	"github.com/corvane/certkv/internal/control/index/listcache"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
@@ -51,6 +52,8 @@ type Summary struct {
 	AcceptedClock    *wire.AcceptedClock // immutable, or nil
 	// rescanIndex is the last entry since Restore after which expired heads may lie below the sweeper's cursors.
 	rescanIndex uint64
+	// Changes starts empty at each Restore.
+	Changes changelog.Log
 }
 
 // GetElapsedMs returns the time of deadlines and retention. Format 1 used group time for them, so elapsed time
@@ -153,7 +156,7 @@ func (m *Machine) Restore(database *consensus.Store) error {
 		m.Close()
 		return fmt.Errorf("restore index state: %w", err)
 	}
-	m.next.restoredIndex = m.next.AppliedIndex
+	m.next.restoredIndex, m.next.Changes = m.next.AppliedIndex, changelog.New(m.next.AppliedIndex)
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	m.FlushedIndex.Store(0)

@@ -36,6 +36,13 @@ func (m *Machine) GetSummary() Summary {
 	return m.published
 }
 
+// GetReadableSummary is GetSummary for an answer, which a closed or recovering machine must not give.
+func (m *Machine) GetReadableSummary() (Summary, error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.published, m.checkReadable()
+}
+
 // ReadSnapshot calls read with the published state. It may wait for I/O.
 func (m *Machine) ReadSnapshot(read func(*Snapshot) error) error {
 	return m.readSnapshotWith(func() bool { return false }, read)
