@@ -1085,7 +1085,7 @@ components:
     RenewConfirmation:
       name: X-Renew-Confirmation
       in: header
-      description: Adds X-Confirmation-Ms, also to a 404, and for a key with an expiry X-Lifetime-Ms.
+      description: Adds X-Tenant-Id and X-Confirmation-Ms, also to a 404, and for a key with an expiry X-Lifetime-Ms.
       schema: {type: string, example: "1"}
     IdempotencyKey:
       name: Idempotency-Key

@@ -18,7 +18,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/corvane/certkv/client/internal/transport"
+	"github.com/corvane/certkv/internal/transport"
 )
 
 // Limits of the API.

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/corvane/certkv/client/internal/transport"
+	"github.com/corvane/certkv/internal/transport"
 )
 
 // WriteResult describes the version that a write without an upload created. The fields mean the same as in Entry.

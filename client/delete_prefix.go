@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/corvane/certkv/client/internal/transport"
+	"github.com/corvane/certkv/internal/transport"
 )
 
 // Each deleted key counts as a request. One deletion uses at most maxChargeSeconds of the tenant's rate limit, so that

@@ -1,6 +1,6 @@
 package client
 
-import "github.com/corvane/certkv/client/internal/transport"
+import "github.com/corvane/certkv/internal/transport"
 
 // Pool has the connections of a program that acts for many tenants. Their requests share one stream to each gateway,
 // and what one learns about a failed gateway spares the others. It is safe for concurrent use.

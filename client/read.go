@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/corvane/certkv/client/internal/transport"
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/transport"
 )
 
 // Item is a value with its description.

@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/corvane/certkv/client/internal/transport"
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/encoding/attribute"
+	"github.com/corvane/certkv/internal/transport"
 )
 
 // PutOptions modify a put. A put replaces the content type, metadata and expiry along with the value.

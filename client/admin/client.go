@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/client/internal/transport"
+	"github.com/corvane/certkv/internal/transport"
 )
 
 const maxResponseBytes = 256 << 20

@@ -103,6 +103,7 @@ func TestGetForAClientWithACache(t *testing.T) {
 	requireMilliseconds(cached, "X-Lifetime-Ms", 500_000, 600_000)
 	requireMilliseconds(cached, "X-Confirmation-Ms", 0, 4000)
 	requireMilliseconds(tenant.callNative(t, 404, "GET", "/absent", "", "X-Renew-Confirmation", "1"), "X-Confirmation-Ms", 0, 4000)
+	require.Equal(t, tenant.getID(t), cached.header.Get("X-Tenant-Id"))
 	require.Empty(t, whole.header.Get("X-Confirmation-Ms"))
 	tenant.callNative(t, 400, "GET", "/key", "", "X-Cached-Hash", "short")
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -54,15 +55,18 @@ func startGet(exchange *httpserver.Exchange, request *tenantRequest, key []byte)
 func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
 	request := tenantRequest{operation: get.Operation, kind: inflight.KindRead, isDeadlineRequested: get.IsDeadlineRequested}
 	if !get.ConfirmationEnd.IsZero() && (result.Err == nil || errors.Is(result.Err, apierror.ErrNotFound)) {
-		setCacheLimits(exchange, get.ConfirmationEnd, result)
+		setCacheLimits(exchange, get, result)
 	}
 	request.finishResponse(exchange, setGetResponse(exchange, get, result))
 }
 
-// setCacheLimits tells a client with a cache how long it may use the token and the head.
-func setCacheLimits(exchange *httpserver.Exchange, confirmationEnd time.Time, result readpath.GetResult) {
+// setCacheLimits tells a client with a cache whose key this is, and how long it may use the token and the head.
+func setCacheLimits(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
 	var scratch [20]byte
-	remainingMs := max(time.Until(confirmationEnd).Milliseconds(), 0)
+	var tenantID [8]byte
+	binary.BigEndian.PutUint64(tenantID[:], get.Operation.Tenant.ID)
+	exchange.AddField(attribute.TenantHeader, hex.AppendEncode(scratch[:0], tenantID[:]))
+	remainingMs := max(time.Until(get.ConfirmationEnd).Milliseconds(), 0)
 	exchange.AddField(attribute.ConfirmationHeader, strconv.AppendInt(scratch[:0], remainingMs, 10))
 	if result.Head.GetExpiresAtMs() != 0 {
 		exchange.AddField(attribute.LifetimeHeader, strconv.AppendInt(scratch[:0], result.LifetimeMs, 10))

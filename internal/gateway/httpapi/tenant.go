@@ -38,7 +38,7 @@ func authenticateTenant(exchange *httpserver.Exchange, operation *gateway.Operat
 	case err != nil || len(idText) == 0 && grant.Tenant.ID != 0:
 		return grant, err
 	case len(idText) == 0 && grant.IsEdge:
-		return grant, apierror.Errorf(apierror.KindForbidden, "tenant_token_required", "token %s is an edge token; name the tenant in X-Tenant-Id", grant.TokenID)
+		return grant, apierror.Errorf(apierror.KindForbidden, "tenant_id_required", "token %s is an edge token; name the tenant in X-Tenant-Id", grant.TokenID)
 	case len(idText) == 0:
 		return grant, apierror.Errorf(apierror.KindForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.TokenID)
 	}

@@ -175,7 +175,7 @@ func (d *Directory) isConfirmed(now time.Time) bool {
 func (d *Directory) GetConfirmationEnd() time.Time {
 	confirmedAt := d.confirmedAt.value.Load()
 	if confirmedAt == nil || d.router.Pauses.WasDetectedSince(*confirmedAt) {
-		return time.Time{}
+		return time.Now()
 	}
 	return confirmedAt.Add(maxConfirmationAge)
 }

@@ -18,23 +18,24 @@ import (
 
 const (
 	maxBulkGetCount = 100
-	// Every byte of a key may be written as a six-byte escape.
-	maxBulkGetBodyBytes = maxBulkGetCount*(6*limits.MaxKeySize+16) + 1024
+	// MaxBulkGetBodyBytes lets every byte of a key be written as a six-byte escape.
+	MaxBulkGetBodyBytes = maxBulkGetCount*(6*limits.MaxKeySize+16) + 1024
 )
 
-type bulkGetRequest struct {
+// BulkGetQuery is the body of a bulk get, in this API and in workerd's protocol.
+type BulkGetQuery struct {
 	Keys         []string `json:"keys"`
 	Type         string   `json:"type"`
 	WithMetadata bool     `json:"withMetadata"`
 }
 
 func (r *request) getMany() error {
-	var query bulkGetRequest
-	err := r.decodeBody(maxBulkGetBodyBytes, func(text []byte) error { return json.Unmarshal(text, &query, json.RejectUnknownMembers(true)) })
+	var query BulkGetQuery
+	err := r.decodeBody(MaxBulkGetBodyBytes, func(text []byte) error { return json.Unmarshal(text, &query, json.RejectUnknownMembers(true)) })
 	if err != nil {
 		return err
 	}
-	keys, err := query.listDistinctKeys()
+	keys, err := query.ListDistinctKeys()
 	if err != nil {
 		return err
 	}
@@ -79,7 +80,8 @@ func (r *request) loadItems(keys [][]byte, encoding *valueEncoding) ([]readpath.
 	}
 }
 
-func (q *bulkGetRequest) listDistinctKeys() (keys [][]byte, err error) {
+// ListDistinctKeys checks the query.
+func (q *BulkGetQuery) ListDistinctKeys() (keys [][]byte, err error) {
 	switch {
 	case q.Type != "" && q.Type != "text" && q.Type != "json":
 		return nil, apierror.Invalidf("type_invalid", `type is %.100q; expected "text" or "json"`, q.Type)
@@ -142,15 +144,31 @@ func checkJSON(value []byte) (int, bool) {
 	return len(value), jsontext.Value(value).IsValid(jsontext.AllowDuplicateNames(true))
 }
 
-func (q *bulkGetRequest) getEncoding() *valueEncoding {
+func (q *BulkGetQuery) getEncoding() *valueEncoding {
 	if q.Type == "json" {
 		return &jsonEncoding
 	}
 	return &textEncoding
 }
 
+// EncodeValue returns the parts of value's JSON. It calls reserveMemory before it makes a copy with escapes.
+func (q *BulkGetQuery) EncodeValue(key, value []byte, reserveMemory func(byteCount int64) error) ([][]byte, error) {
+	encoding := q.getEncoding()
+	size, ok := encoding.getSize(value)
+	if !ok {
+		return nil, apierror.Invalidf(encoding.failureCode, encoding.failureFormat, key)
+	}
+	if size > len(value) {
+		if err := reserveMemory(int64(size)); err != nil {
+			return nil, err
+		}
+		value = escapeText(value, size)
+	}
+	return [][]byte{[]byte(encoding.delimiter), value, []byte(encoding.delimiter)}, nil
+}
+
 // buildResponse takes items with encoded values.
-func (q *bulkGetRequest) buildResponse(keys [][]byte, items []readpath.BulkItem) *segmentedBody {
+func (q *BulkGetQuery) buildResponse(keys [][]byte, items []readpath.BulkItem) *segmentedBody {
 	response := &segmentedBody{tail: []byte(successPrefix + `{"values":{`)}
 	for index, item := range items {
 		if index > 0 {
@@ -163,7 +181,7 @@ func (q *bulkGetRequest) buildResponse(keys [][]byte, items []readpath.BulkItem)
 	return response
 }
 
-func (q *bulkGetRequest) appendItem(response *segmentedBody, item readpath.BulkItem) {
+func (q *BulkGetQuery) appendItem(response *segmentedBody, item readpath.BulkItem) {
 	if item.Head == nil {
 		response.tail = append(response.tail, "null"...)
 		return

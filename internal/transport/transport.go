@@ -1,4 +1,4 @@
-// Package transport sends requests to a set of gateways, with retries and failover.
+// Package transport sends requests to a set of gateways, with retries and failover. The Go client and the edge process share it.
 package transport
 
 import (
@@ -64,8 +64,15 @@ type Request struct {
 	UsesDeadlines bool
 	// IsLongRunning applies the stall timeout to probes of the gateway, and starts the retry timeout after the first attempt.
 	IsLongRunning bool
+	// Wait is the time for which the gateway may hold a read back. It extends the stall timeout, and the retry timeout
+	// then starts after the first attempt.
+	Wait time.Duration
+	// FailsFast ends the call at a rate limit or an empty retry budget, unless an attempt may have taken effect.
+	FailsFast bool
 	// MaxResponseBytes bounds the response body.
 	MaxResponseBytes int64
+	// ReserveMemory, if set, precedes the reading of each response body. An error ends the call.
+	ReserveMemory func(byteCount int64) error
 	// Decode, if set, receives a response with a status below 400. An error fails the attempt.
 	Decode func(*Response) error
 	// RetryToken, if set, makes a write the repetition of an earlier call. It replaces the Idempotency-Key in Header.
@@ -174,12 +181,13 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 		if result.err == nil || isStoredResult(result.err) {
 			return result.err
 		}
-		if request.resumption.maxLength > receivedLength || request.IsLongRunning && attemptCount == 1 {
+		if request.resumption.maxLength > receivedLength || (request.IsLongRunning || request.Wait > 0) && attemptCount == 1 {
 			deadline = time.Now().Add(t.config.RetryTimeout) // A download has no time limit while it progresses.
 		}
 		mayHaveApplied = mayHaveApplied || request.isWrite() && result.mayHaveApplied
 		isRetryable := result.isRetryable && (request.IsIdempotent || !mayHaveApplied)
-		if !isRetryable || !t.waitToRetry(ctx, result, attemptCount, deadline) {
+		failsFast := request.FailsFast && !mayHaveApplied
+		if !isRetryable || !t.waitToRetry(ctx, result, attemptCount, deadline, failsFast) {
 			return t.buildFinalError(ctx, request, result.err, mayHaveApplied)
 		}
 	}
@@ -201,7 +209,11 @@ func (t *Transport) buildFinalError(ctx context.Context, request *Request, lastE
 
 // waitToRetry reports whether another attempt may start. Each gateway gets one attempt before the first delay.
 // After an overload, it also waits for the retry budget.
-func (t *Transport) waitToRetry(ctx context.Context, result attemptResult, attemptCount int, deadline time.Time) bool {
+func (t *Transport) waitToRetry(ctx context.Context, result attemptResult, attemptCount int, deadline time.Time, failsFast bool) bool {
+	isBudgetNeeded := result.isOverload && !failsFast
+	if failsFast && (errors.Is(result.err, ErrRateLimited) || result.isOverload && !t.retryBudget.tryTake(time.Now())) {
+		return false
+	}
 	var delay time.Duration
 	if !result.isGatewayFault || attemptCount >= len(t.endpoints) {
 		backoff := min(initialBackoff<<min(attemptCount, 10), maxBackoff)
@@ -219,7 +231,7 @@ func (t *Transport) waitToRetry(ctx context.Context, result attemptResult, attem
 		case <-ctx.Done():
 			return false
 		}
-		if now := time.Now(); !now.Before(deadline) || !result.isOverload || t.retryBudget.tryTake(now) {
+		if now := time.Now(); !now.Before(deadline) || !isBudgetNeeded || t.retryBudget.tryTake(now) {
 			return now.Before(deadline)
 		}
 	}

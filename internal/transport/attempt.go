@@ -33,6 +33,9 @@ type attemptResult struct {
 	retryAfter time.Duration
 }
 
+// reservationError is an error of Request.ReserveMemory, which is no fault of the gateway.
+type reservationError struct{ error }
+
 func (t *Transport) attempt(ctx context.Context, baseURL string, request *Request) attemptResult {
 	if err := t.checkResponsive(ctx, baseURL, request); err != nil {
 		return classifyConnectionFailure(baseURL, err, false)
@@ -41,6 +44,9 @@ func (t *Transport) attempt(ctx context.Context, baseURL string, request *Reques
 	var connectionCount atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }})
 	response, err := t.exchange(ctx, baseURL, request)
+	if refusal, isRefused := errors.AsType[reservationError](err); isRefused {
+		return attemptResult{err: refusal.error, mayHaveApplied: true}
+	}
 	if err == nil {
 		err = checkSender(response)
 	}
@@ -92,9 +98,9 @@ func classifyResponse(err *Error) attemptResult {
 func (t *Transport) exchange(ctx context.Context, baseURL string, request *Request) (*Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(t.config.StallTimeout, func() { cancel(fmt.Errorf("no progress for %s", t.config.StallTimeout)) })
+	timer := time.AfterFunc(t.config.StallTimeout+request.Wait, func() { cancel(fmt.Errorf("no progress for %s", t.config.StallTimeout)) })
 	defer timer.Stop()
-	onProgress := func() { timer.Reset(t.config.StallTimeout) }
+	onProgress := func() { timer.Reset(t.config.StallTimeout + request.Wait) }
 	if request.IsLongRunning {
 		probeContext, stopProbes := context.WithCancel(context.Background()) // The trace of ctx would count the probes' connections.
 		defer stopProbes()
@@ -135,13 +141,27 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 		t.preference.RecordRange(affinity.AllGateways) // The limit applies on each gateway.
 	}
 	response := &Response{StatusCode: incoming.StatusCode, Header: incoming.Header}
-	if request.Method != http.MethodHead {
+	if request.Method != http.MethodHead && incoming.StatusCode != http.StatusNotModified {
+		if err := request.reserveBody(incoming.ContentLength); err != nil {
+			return nil, reservationError{err}
+		}
 		response.Body, err = readBody(progressReader{incoming.Body, onProgress}, incoming.ContentLength, request.MaxResponseBytes)
 	}
 	if request.Method == http.MethodGet {
 		return request.resumption.joinResponse(response, err)
 	}
 	return response, err
+}
+
+// reserveBody takes a negative declaredBytes for an unknown length.
+func (r *Request) reserveBody(declaredBytes int64) error {
+	if r.ReserveMemory == nil {
+		return nil
+	}
+	if declaredBytes < 0 || declaredBytes > r.MaxResponseBytes {
+		declaredBytes = r.MaxResponseBytes
+	}
+	return r.ReserveMemory(declaredBytes)
 }
 
 func newRequestBody(content []byte, onProgress func()) io.ReadCloser {

@@ -33,6 +33,15 @@ type Error struct {
 
 	nextDeadline string // replaces a deadline that was refused
 	isStored     bool
+	response     *Response
+}
+
+// FindResponse returns the gateway's error response in err's chain, or nil. A proxy's response is not among them.
+func FindResponse(err error) *Response {
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal && refusal.Code != "" {
+		return refusal.response
+	}
+	return nil
 }
 
 // isStoredResult reports whether err is the result of all attempts of a write.
@@ -87,7 +96,7 @@ func parseError(response *Response) *Error {
 	result := &Error{
 		StatusCode: response.StatusCode, Code: response.Header.Get("X-Certkv-Error"), Message: document.Error.Message,
 		RequestID: response.Header.Get("X-Request-Id"), RetryAfter: time.Duration(seconds) * time.Second,
-		isStored: response.Header.Get("X-Result-Stored") != "",
+		isStored: response.Header.Get("X-Result-Stored") != "", response: response,
 	}
 	if result.Code == codeDeadlineRequired || result.Code == codeDeadlineExpired {
 		result.nextDeadline = response.Header.Get(deadlineHeader)
