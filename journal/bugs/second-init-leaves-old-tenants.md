@@ -8,5 +8,5 @@
   An accepted rollback adds 2^22, so that history wins in turn.
 - **Rejected:** Refusing tenant changes before the first placement, which also passes the script. Provisioning that creates tenants or rotates the admin token while the storage nodes start would get 503.
   Discarding the directory together with a diverged map fails for a gateway that keeps its true map and takes only the directory.
-- **Limit:** More than 2^20 changes of tenants before a first placement.
+- **Limit:** A cluster without storage nodes refuses the change that would reach version 2^20.
 - **Test:** `TestConfirmedDirectoryReplacesOneOfARepeatedInitialization`.

@@ -117,6 +117,19 @@ func (t *transaction) supersedeUnconfirmedTenants() {
 	}
 }
 
+// checkTenantVersion keeps an unconfirmed directory below minConfirmedTenantVersion.
+func (t *transaction) checkTenantVersion(command *Command) error {
+	if t.Header.TenantVersion != minConfirmedTenantVersion-1 || !t.HasFeatureLevel(release.FeatureLevel3) {
+		return nil
+	}
+	switch command.Kind.(type) {
+	case *Command_CreateTenant, *Command_UpdateTenant, *Command_SetTenantState, *Command_AddToken, *Command_RevokeToken:
+		return Refuse(ReasonConflict, "tenants and tokens have changed %d times without storage nodes, which is the limit; start the storage nodes",
+			t.Header.TenantVersion)
+	}
+	return nil
+}
+
 // checkPurge keeps a deleted tenant restorable while the root group may have lost its restore.
 func (t *transaction) checkPurge(command *Command) error {
 	isPurge := command.GetSetTenantState().GetState() == wire.TenantState_TENANT_STATE_PURGING

@@ -237,3 +237,16 @@ func TestTrustedHistorySupersedesADiscardedMap(t *testing.T) {
 	}
 	require.Error(t, f.checkPoint(discarded.GetPoint()), "the skipped epochs hide no other history")
 }
+
+func TestUnconfirmedDirectoryStaysBelowEveryConfirmedOne(t *testing.T) {
+	f := newFixture(t)
+	f.branchID, f.featureLevel = 1, release.FeatureLevel3
+	f.createTenant(1, "first")
+	state := f.getState()
+	baseVersion := state.Header.TenantVersion
+	state.Header.TenantVersion = minConfirmedTenantVersion - 1
+	state.Tenants.merge(state.Header, baseVersion, nil)
+	f.requireRefused(ReasonConflict, newCreation(2, "second"))
+	f.apply(&Command_ConfirmHistory{&wire.Empty{}})
+	f.createTenant(2, "second")
+}

@@ -75,7 +75,7 @@ func (t *transaction) applyOnce(command *Command) error {
 }
 
 func (t *transaction) applyChecked(command *Command) error {
-	if err := cmp.Or(t.checkMismatch(command), t.checkPurge(command), t.checkTitle(command)); err != nil {
+	if err := cmp.Or(t.checkMismatch(command), t.checkPurge(command), t.checkTenantVersion(command), t.checkTitle(command)); err != nil {
 		return err
 	}
 	return t.applyCommand(command)
