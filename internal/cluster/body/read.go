@@ -4,10 +4,12 @@ import "io"
 
 // ReadChunks fills destination from source like io.ReadFull, and stops at an error of visit. It passes each chunk to
 // visit while the chunk is in the CPU's cache: BLAKE3 takes twice as long from memory.
+// Reads may pass the end of a chunk, so that the source can decrypt whole records into destination.
 func ReadChunks(source io.Reader, destination []byte, visit func(chunk []byte, offset int) error) error {
-	for offset := 0; offset < len(destination); offset += ChunkSize {
+	for offset, filledSize := 0, 0; offset < len(destination); offset += ChunkSize {
 		chunk := destination[offset:min(offset+ChunkSize, len(destination))]
-		if _, err := io.ReadFull(source, chunk); err == io.EOF && offset > 0 {
+		count, err := io.ReadAtLeast(source, destination[filledSize:], offset+len(chunk)-filledSize)
+		if filledSize += count; err == io.EOF && filledSize > 0 {
 			return io.ErrUnexpectedEOF
 		} else if err != nil {
 			return err

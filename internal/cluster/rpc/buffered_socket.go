@@ -1,11 +1,13 @@
 package rpc
 
 import (
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/socket"
 )
@@ -16,7 +18,7 @@ var socketBuffers = sync.Pool{New: func() any { return new(socketBuffer) }}
 
 // pendingBytes holds a pooled buffer only while data is not empty, so that an idle connection is small.
 type pendingBytes struct {
-	buffer *socketBuffer
+	buffer *socketBuffer // nil during the handshake
 	data   []byte
 }
 
@@ -29,26 +31,24 @@ func (p *pendingBytes) acquireBuffer() {
 
 func (p *pendingBytes) discardBytes(count int) {
 	if p.data = p.data[count:]; len(p.data) == 0 {
-		socketBuffers.Put(p.buffer)
+		if p.buffer != nil {
+			socketBuffers.Put(p.buffer)
+		}
 		*p = pendingBytes{}
 	}
 }
 
-// bufferedSocket sits below TLS, which would otherwise make a system call for every 16 KiB record.
-// The handshake uses Conn. After moveToLoop, Write only buffers, so that encrypting never blocks.
+// bufferedSocket moves many TLS records with one system call. The handshake and the greetings use Conn, until moveToLoop.
 type bufferedSocket struct {
 	net.Conn
 	duplex   atomic.Pointer[socket.DuplexConn]
 	isClosed atomic.Bool
 	readAt   atomic.Int64 // the eventloop.Instant of the last input
-	input    pendingBytes
-	sending  pendingBytes // belongs to the caller of flushOutput
-
-	outputMutex sync.Mutex // TLS writes alerts from its reader
-	output      pendingBytes
+	input    pendingBytes // belongs to the reader
+	output   pendingBytes // belongs to the writer
 }
 
-// moveToLoop makes reader the only caller of Read.
+// moveToLoop makes reader the only caller of peekInput.
 func (s *bufferedSocket) moveToLoop(loop *eventloop.Loop, reader *eventloop.Task) error {
 	duplex, err := socket.NewDuplexConn(loop, reader, s.Conn)
 	if err != nil {
@@ -79,50 +79,45 @@ func (s *bufferedSocket) getIdleDuration() time.Duration {
 	return time.Duration(eventloop.GetInstant() - s.readAt.Load())
 }
 
-func (s *bufferedSocket) Read(destination []byte) (int, error) {
-	duplex := s.duplex.Load()
-	if duplex == nil {
-		return s.Conn.Read(destination)
+// peekInput returns the next byteCount bytes, which stay in input. byteCount is at most the size of a record.
+func (s *bufferedSocket) peekInput(byteCount int) ([]byte, error) {
+	for len(s.input.data) < byteCount {
+		if err := s.readInput(byteCount); err != nil {
+			return nil, err
+		}
 	}
-	var count int
-	var err error
-	if len(s.input.data) == 0 {
-		duplex.WaitForInput()
-		s.input.acquireBuffer()
-		count, err = duplex.Read(s.input.buffer[:])
-		s.input.data = s.input.buffer[:count]
-		s.readAt.Store(eventloop.GetInstant())
-	}
-	count = copy(destination, s.input.data)
-	s.input.discardBytes(count)
-	return count, err
+	return s.input.data[:byteCount], nil
 }
 
-func (s *bufferedSocket) Write(data []byte) (int, error) {
-	if s.duplex.Load() == nil {
-		return s.Conn.Write(data)
+// readInput reads no more than byteCount during the handshake, after which a relay takes the rest from Conn.
+func (s *bufferedSocket) readInput(byteCount int) error {
+	duplex := s.duplex.Load()
+	if duplex == nil {
+		missing := make([]byte, byteCount-len(s.input.data))
+		_, err := io.ReadFull(s.Conn, missing)
+		s.input.data = append(s.input.data, missing...)
+		return err
 	}
-	s.outputMutex.Lock()
-	defer s.outputMutex.Unlock()
-	s.output.acquireBuffer()
-	s.output.data = append(s.output.data, data...)
-	return len(data), nil
+	var partialRecord []byte
+	if len(s.input.data) > 0 {
+		partialRecord = buffer.GetCopy(s.input.data, 0)
+		s.input.discardBytes(len(partialRecord))
+	}
+	duplex.WaitForInput()
+	s.input.acquireBuffer()
+	start := copy(s.input.buffer[:], partialRecord)
+	buffer.Put(partialRecord)
+	count, err := duplex.Read(s.input.buffer[start:])
+	s.input.data = s.input.buffer[:start+count]
+	s.readAt.Store(eventloop.GetInstant())
+	return err
 }
 
 // flushOutput passes the buffered output to write, and reports whether that took all of it.
-func (s *bufferedSocket) flushOutput(write func(*socket.DuplexConn, []byte) (int, error)) (isFlushed bool) {
-	for {
-		if len(s.sending.data) == 0 {
-			s.outputMutex.Lock()
-			s.sending, s.output = s.output, s.sending
-			s.outputMutex.Unlock()
-		}
-		if len(s.sending.data) == 0 {
-			return true
-		}
-		count, _ := write(s.duplex.Load(), s.sending.data) // A failed write is short.
-		if s.sending.discardBytes(count); len(s.sending.data) > 0 {
-			return false
-		}
+func (s *bufferedSocket) flushOutput(write writeFunc) (isFlushed bool) {
+	if len(s.output.data) > 0 {
+		count, _ := write(s.duplex.Load(), s.output.data) // A failed write is short.
+		s.output.discardBytes(count)
 	}
+	return len(s.output.data) == 0
 }

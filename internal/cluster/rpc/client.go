@@ -175,7 +175,7 @@ func (c *Client) connect(target, relay Target, timeout time.Duration, greet func
 	if err != nil {
 		return nil, err
 	}
-	return completeHandshake(connection, tls.Client, c.tlsConfig, timeout, func(secure *secureSocket) error {
+	return completeHandshake(connection, c.tlsConfig, true, timeout, func(secure *secureSocket) error {
 		switch peer := secure.peer; {
 		case target.NodeID == 0 && peer.Role != credentials.RoleControl:
 			return fmt.Errorf("peer %s has role %s, expected control", peer.Name, peer.Role)

@@ -54,9 +54,9 @@ func (b *frameBatch) encryptTo(secure *secureSocket, flush writeFunc, onExpired 
 	freeBytes, position := maxUnflushedBytes, batchPosition{}
 	write := func(data []byte) {
 		for ok && len(data) > 0 {
-			count, err := secure.Write(data[:min(len(data), freeBytes)])
-			data, freeBytes, ok = data[count:], freeBytes-count, err == nil
-			if ok && freeBytes == 0 {
+			count := min(len(data), freeBytes)
+			secure.bufferOutput(data[:count])
+			if data, freeBytes = data[count:], freeBytes-count; freeBytes == 0 {
 				freeBytes, ok = maxUnflushedBytes, secure.raw.flushOutput(flush)
 			}
 		}

@@ -127,7 +127,7 @@ func (s *Server) serveConnection(accepted net.Conn) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = accepted.Close() })
 	var firstFrame header
-	secure, err := completeHandshake(accepted, tls.Server, s.tlsConfig, handshakeTimeout, func(secure *secureSocket) (err error) {
+	secure, err := completeHandshake(accepted, s.tlsConfig, false, handshakeTimeout, func(secure *secureSocket) (err error) {
 		firstFrame, err = secure.admitClient(s.admission)
 		return err
 	})
@@ -173,7 +173,7 @@ type serverConnection struct {
 }
 
 func (c *serverConnection) readRequests(ctx context.Context) error {
-	reader, source := frameReader{source: c.Conn}, &AttachmentReader{source: c.secureSocket, peerName: c.peer.Name}
+	reader, source := frameReader{source: c.secureSocket}, &AttachmentReader{source: c.secureSocket, peerName: c.peer.Name}
 	for {
 		frame, message, err := reader.readFrame()
 		if err != nil {
