@@ -84,6 +84,7 @@ Each file records one design decision: the problem, every option with its number
 - [repair-rate](repair-rate.md): the rate, sources and batches of repair
 - [shared-scans](shared-scans.md): members that share reference scans
 - [restart-reconciliation](restart-reconciliation.md): reconciliation after a restart
+- [recent-pass](recent-pass.md): repair after a gateway's crash
 - [missing-bodies](missing-bodies.md): when a body counts as missing
 - [background-budget](background-budget.md): one budget for repair, snapshots, scrubs and sweeps
 - [live-nodes-declared-dead](live-nodes-declared-dead.md): why a large cluster replaced live storage nodes

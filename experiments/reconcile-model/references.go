@@ -10,6 +10,8 @@ type referenceScenario struct {
 	hasDifferentKeys bool
 	// collidingNodes is the set of nodes that hold another body with the same fingerprint.
 	collidingNodes uint8
+	// crashesGateway adds the list of recent commits, and the pass that reads it.
+	crashesGateway bool
 }
 
 func (m *model) addHeads(group *indexGroup, keys uint8) {
@@ -75,7 +77,10 @@ func (m *model) generateMigrationSteps(s *state) {
 	}
 }
 
-func (a action) describeMigration() string {
+func (a action) describeExtension() string {
+	if a.kind >= actionForgetCommits {
+		return a.describeRecentStep()
+	}
 	if a.kind == actionStartMigration {
 		return fmt.Sprintf("g%d: starts to write compact references", a.first)
 	}

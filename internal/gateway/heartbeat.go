@@ -33,5 +33,5 @@ func (g *Gateway) SendFinalHeartbeat(ctx context.Context) {
 		}
 		pace.Sleep(ctx, pendingWritePollInterval)
 	}
-	g.Logger.Warn("no final heartbeat was delivered, so every placement group is reconciled at this gateway's next start")
+	g.Logger.Warn("no final heartbeat was delivered, so the storage nodes will check the copies of this gateway's last puts")
 }

@@ -30,9 +30,21 @@ func TestHeartbeatShowsAThirdWriteUntilItsFailureIsReported(t *testing.T) {
 		c.gateway.ReportDamage(request)
 		return request
 	}
+	raiseFloor := func() uint64 {
+		next := *c.gateway.Maps.Get()
+		next.EpochFloor++
+		next.Epoch++
+		c.gateway.Maps.Publish(&next)
+		return next.EpochFloor
+	}
+	startFloor := raiseFloor()
+	require.Equal(t, startFloor, buildHeartbeat().SettledFloor)
 	require.NoError(t, c.putValue(t, "value", limits.AnswerTimeout))
+	laterFloor := raiseFloor()
 	require.NotZero(t, buildHeartbeat().PendingWriteAgeMs)
+	require.Equal(t, startFloor, buildHeartbeat().SettledFloor)
 	releaseWrite()
 	require.Eventually(t, func() bool { return buildHeartbeat().PendingWriteAgeMs == 0 }, time.Minute, time.Millisecond)
 	require.Equal(t, fakecluster.StorageIDs[2:], buildHeartbeat().DamagedNodeIds)
+	require.Equal(t, laterFloor, buildHeartbeat().SettledFloor)
 }

@@ -88,11 +88,13 @@ func (p *process) sendHeartbeat(request *wire.HeartbeatRequest) (*wire.Heartbeat
 // keepRegistered sends the heartbeats of a control node or gateway. onDelivered follows each accepted one.
 func (p *process) keepRegistered(buildRequest func() *wire.HeartbeatRequest, onDelivered func()) {
 	p.registerIncarnation()
-	for {
-		next := p.Now().Add(routing.HeartbeatInterval)
-		if response, err := p.sendHeartbeat(buildRequest()); response.GetMustRegister() {
+	for nonce := uint64(0); ; {
+		next, request := p.Now().Add(routing.HeartbeatInterval), buildRequest()
+		request.Nonce = nonce
+		if response, err := p.sendHeartbeat(request); response.GetMustRegister() {
 			p.registerIncarnation()
 		} else if err == nil {
+			nonce = response.Nonce
 			onDelivered()
 		}
 		p.sleepFor(max(next.Sub(p.Now()), 0))

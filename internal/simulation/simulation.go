@@ -50,6 +50,7 @@ const (
 	OneProcess        Invariant = "I12 one process per identity"
 	ControlHistory    Invariant = "I13 control history"
 	KnownCommands     Invariant = "I15 known commands"
+	RecentRepair      Invariant = "I20 recent repair"
 	Convergence       Invariant = "convergence"
 	NoInternalFailure Invariant = "no internal failure"
 )

@@ -110,6 +110,7 @@ func (s *storageProcess) sendHeartbeats() {
 		}
 		request := &wire.HeartbeatRequest{Storage: &wire.StorageStats{DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes)}}
 		s.service.Reconciler.FillHeartbeat(request)
+		s.observeRecentReports(s.node, request.Reports)
 		if response, err := s.sendHeartbeat(request); response.GetMustRegister() {
 			s.registerAndPin()
 		} else if err == nil {
@@ -161,7 +162,7 @@ func (s *storageProcess) ListReferences(_ context.Context, nodeIDs []uint32, req
 		response.NodeID = nodeIDs[attempt%len(nodeIDs)]
 		response.ListReferencesResponse, err = listReferencesMethod.call(s.process, response.NodeID, request, timeout/attemptCount)
 		if err == nil {
-			if response.NodeID == s.controlNodeIDs[0] && s.drawChance(0.5) {
+			if response.NodeID == s.controlNodeIDs[0] && request.RecentFloor == 0 && s.drawChance(0.5) {
 				clear(response.References) // The replicas of one node have silently lost their references.
 			}
 			s.waitForDisk() // A slow reply lets puts overtake the list.

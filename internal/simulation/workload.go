@@ -53,6 +53,8 @@ type operation struct {
 	key                  []byte
 	callTime, returnTime time.Duration
 	outcome              outcome
+	// callFloor is the published epoch floor at callTime.
+	callFloor uint64
 
 	// A conditional write requires the key to hold the head of expectedPut, or to be absent if that is nil.
 	isConditional bool
@@ -176,6 +178,7 @@ func (c *clientProcess) runClient() {
 
 func (w *world) startOperation(kind operationKind, key []byte) *operation {
 	started := &operation{id: len(w.history.operations), kind: kind, key: key, callTime: w.getElapsed(), returnTime: never, expiryTime: never, outcome: outcomeUnknown}
+	started.callFloor = w.oracle.root.Map.EpochFloor
 	w.history.operations = append(w.history.operations, started)
 	return started
 }

@@ -62,6 +62,11 @@ type testGroup struct {
 	maxPrefixes   int // per response; 0 is unlimited
 	editResponse  func(*wire.ListReferencesResponse)
 
+	// commits has the body of each put by the floor under which it was applied. forgetfulNodeIDs have lost them.
+	commits          map[uint64][]testHead
+	forgetfulNodeIDs []uint32
+	fullListCount    int
+
 	damagedNodeID      uint32 // its replica lists no reference
 	unreachableNodeIDs []uint32
 }
@@ -157,6 +162,14 @@ func (c *testCluster) ListReferences(_ context.Context, nodeIDs []uint32, reques
 	}
 	heads := slices.SortedFunc(maps.Values(group.heads), func(a, b testHead) int { return bytes.Compare(a.id[:], b.id[:]) })
 	response := &wire.ListReferencesResponse{EpochFloor: group.epochFloor, OwnedSpans: group.spans}
+	if request.RecentFloor == 0 {
+		group.fullListCount++
+	} else {
+		heads, response.LacksRecentCommits = nil, slices.Contains(group.forgetfulNodeIDs, nodeIDs[0])
+		for floor := request.RecentFloor; floor <= group.epochFloor && !response.LacksRecentCommits; floor++ {
+			heads = append(heads, group.commits[floor]...)
+		}
+	}
 	for _, encoded := range request.Prefixes {
 		prefix, _ := body.DecodePrefix(encoded)
 		var references []byte
@@ -283,6 +296,10 @@ func (c *testCluster) commitHead(key string, value segment.Body, epoch uint64) b
 		return false
 	}
 	group.heads[key] = testHead{value.StorageID, uint32(len(value.Data))}
+	if group.commits == nil {
+		group.commits = map[uint64][]testHead{}
+	}
+	group.commits[group.epochFloor] = append(group.commits[group.epochFloor], group.heads[key])
 	return true
 }
 

@@ -156,6 +156,18 @@ var removedSafeguards = []struct {
 		substitution{"storage/reconcile/sharing.go", "getFloor(candidate.prefix)+1", "getFloor(candidate.prefix)"},
 	},
 	{
+		"floor of a recent list for later shared scans", "storage", "TestSharedScanDoesNotDeleteWhatARecentPassBrought",
+		substitution{"storage/reconcile/recent.go", "current.recordAnswer(groupAnswers[index].snapshot.ListReferencesResponse, query)", ""},
+	},
+	{
+		"distinction between a recent pass and done", "control/scheduler", "TestGatewayCrashCausesOnlyARecentPassFromItsOldestWrite",
+		substitution{"control/scheduler/reconcile.go", "report.RecentFloor != 0", "false"},
+	},
+	{
+		"nonce of a settled floor", "control/scheduler", "TestSettledFloorCountsOnlyWithTheReportsOfEarlierTerms",
+		substitution{"control/scheduler/gateway_exit.go", "!reporter.reportClock.completeUntil.IsZero()", "true"},
+	},
+	{
 		"fence of a shared scan", "control/index", "TestScanIsSharedOnlyWhileItIsValid",
 		substitution{"control/index/shared_lists.go", "fencedFloor >= minFloor", "fencedFloor > 0"},
 	},

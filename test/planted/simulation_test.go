@@ -43,6 +43,21 @@ var simulatedDefects = []struct {
 		},
 	},
 	{
+		"recent pass deletes older bodies", "", simulation.SafeDeletion,
+		substitution{
+			"storage/reconcile/recent.go", "		current.missing = r.selectAbsent(references)",
+			"slices.SortFunc(references, compareReferences)\nr.deleteUnlisted(current.order.prefix, references, epochFloor)\ncurrent.missing = r.selectAbsent(references)",
+		},
+	},
+	{
+		"recent list omits its first floor", "", simulation.RecentRepair,
+		substitution{"control/index/state/recent_commits.go", "chunk.epochFloor < startFloor", "chunk.epochFloor <= startFloor"},
+	},
+	{
+		"recent list hides forgotten puts", "", simulation.RecentRepair,
+		substitution{"control/index/state/recent_commits.go", "startFloor < s.recent.completeFloor", "false"},
+	},
+	{
 		"log entries have no checksum", "", simulation.Convergence,
 		substitution{"control/consensus/protocol/ready.go", "n.addOwnChecksums(ready.Entries)", ""},
 	},

@@ -1116,8 +1116,11 @@ type ListReferencesRequest struct {
 	FencedFloor uint64 `protobuf:"varint,3,opt,name=fenced_floor,json=fencedFloor,proto3" json:"fenced_floor,omitempty"`
 	// If not 0, a list may come from the scan of another request whose fenced_floor was at least this.
 	MinSharedFloor uint64 `protobuf:"varint,4,opt,name=min_shared_floor,json=minSharedFloor,proto3" json:"min_shared_floor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, the lists have the bodies of the puts that the group applied under this floor or a later one, unsorted, and
+	// whether or not a key still refers to them. The prefixes must have one length. From feature level 3 on.
+	RecentFloor   uint64 `protobuf:"varint,5,opt,name=recent_floor,json=recentFloor,proto3" json:"recent_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListReferencesRequest) Reset() {
@@ -1178,6 +1181,13 @@ func (x *ListReferencesRequest) GetMinSharedFloor() uint64 {
 	return 0
 }
 
+func (x *ListReferencesRequest) GetRecentFloor() uint64 {
+	if x != nil {
+		return x.RecentFloor
+	}
+	return 0
+}
+
 type ListReferencesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per prefix: distinct references in order, each a 32-byte storage id and a 4-byte big-endian size.
@@ -1186,9 +1196,11 @@ type ListReferencesResponse struct {
 	EpochFloor uint64   `protobuf:"varint,2,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	OwnedSpans []*Span  `protobuf:"bytes,3,rep,name=owned_spans,json=ownedSpans,proto3" json:"owned_spans,omitempty"`
 	// The lowest fenced_floor of this request and of those whose scans it shares.
-	FencedFloor   uint64 `protobuf:"varint,4,opt,name=fenced_floor,json=fencedFloor,proto3" json:"fenced_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FencedFloor uint64 `protobuf:"varint,4,opt,name=fenced_floor,json=fencedFloor,proto3" json:"fenced_floor,omitempty"`
+	// The replica has forgotten a put since recent_floor, so its lists are empty.
+	LacksRecentCommits bool `protobuf:"varint,5,opt,name=lacks_recent_commits,json=lacksRecentCommits,proto3" json:"lacks_recent_commits,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListReferencesResponse) Reset() {
@@ -1247,6 +1259,13 @@ func (x *ListReferencesResponse) GetFencedFloor() uint64 {
 		return x.FencedFloor
 	}
 	return 0
+}
+
+func (x *ListReferencesResponse) GetLacksRecentCommits() bool {
+	if x != nil {
+		return x.LacksRecentCommits
+	}
+	return false
 }
 
 type RaiseEpochFloorRequest struct {
@@ -2026,12 +2045,13 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"elapsed_ms\x18\r \x01(\x03R\telapsedMs\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x9b\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xbe\x01\n" +
 	"\x15ListReferencesRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\rR\bprefixes\x12!\n" +
 	"\ffenced_floor\x18\x03 \x01(\x04R\vfencedFloor\x12(\n" +
-	"\x10min_shared_floor\x18\x04 \x01(\x04R\x0eminSharedFloor\"\xab\x01\n" +
+	"\x10min_shared_floor\x18\x04 \x01(\x04R\x0eminSharedFloor\x12!\n" +
+	"\frecent_floor\x18\x05 \x01(\x04R\vrecentFloor\"\xdd\x01\n" +
 	"\x16ListReferencesResponse\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\fR\n" +
@@ -2040,7 +2060,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"epochFloor\x12-\n" +
 	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
 	"ownedSpans\x12!\n" +
-	"\ffenced_floor\x18\x04 \x01(\x04R\vfencedFloor\"{\n" +
+	"\ffenced_floor\x18\x04 \x01(\x04R\vfencedFloor\x120\n" +
+	"\x14lacks_recent_commits\x18\x05 \x01(\bR\x12lacksRecentCommits\"{\n" +
 	"\x16RaiseEpochFloorRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +

@@ -406,6 +406,7 @@ func (m *ListReferencesRequest) CloneVT() *ListReferencesRequest {
 	r.GroupId = m.GroupId
 	r.FencedFloor = m.FencedFloor
 	r.MinSharedFloor = m.MinSharedFloor
+	r.RecentFloor = m.RecentFloor
 	if rhs := m.Prefixes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -429,6 +430,7 @@ func (m *ListReferencesResponse) CloneVT() *ListReferencesResponse {
 	r := new(ListReferencesResponse)
 	r.EpochFloor = m.EpochFloor
 	r.FencedFloor = m.FencedFloor
+	r.LacksRecentCommits = m.LacksRecentCommits
 	if rhs := m.References; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1247,6 +1249,9 @@ func (this *ListReferencesRequest) EqualVT(that *ListReferencesRequest) bool {
 	if this.MinSharedFloor != that.MinSharedFloor {
 		return false
 	}
+	if this.RecentFloor != that.RecentFloor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1293,6 +1298,9 @@ func (this *ListReferencesResponse) EqualVT(that *ListReferencesResponse) bool {
 		}
 	}
 	if this.FencedFloor != that.FencedFloor {
+		return false
+	}
+	if this.LacksRecentCommits != that.LacksRecentCommits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2612,6 +2620,11 @@ func (m *ListReferencesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecentFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentFloor))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MinSharedFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSharedFloor))
 		i--
@@ -2679,6 +2692,16 @@ func (m *ListReferencesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksRecentCommits {
+		i--
+		if m.LacksRecentCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.FencedFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedFloor))
@@ -3764,6 +3787,9 @@ func (m *ListReferencesRequest) SizeVT() (n int) {
 	if m.MinSharedFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinSharedFloor))
 	}
+	if m.RecentFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecentFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3791,6 +3817,9 @@ func (m *ListReferencesResponse) SizeVT() (n int) {
 	}
 	if m.FencedFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FencedFloor))
+	}
+	if m.LacksRecentCommits {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6848,6 +6877,25 @@ func (m *ListReferencesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentFloor", wireType)
+			}
+			m.RecentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7011,6 +7059,26 @@ func (m *ListReferencesResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksRecentCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksRecentCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11457,6 +11525,25 @@ func (m *ListReferencesRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) e
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentFloor", wireType)
+			}
+			m.RecentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11619,6 +11706,26 @@ func (m *ListReferencesResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) 
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksRecentCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksRecentCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -209,8 +209,10 @@ type ReconcileReport struct {
 	MissingStorageIds []byte `protobuf:"bytes,5,opt,name=missing_storage_ids,json=missingStorageIds,proto3" json:"missing_storage_ids,omitempty"`
 	// The sources that answered every fetch, and so lack the missing bodies too. Any other source may hold them.
 	AnsweredNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=answered_node_ids,json=answeredNodeIds,proto3" json:"answered_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, the pass had this ReconcileOrder.recent_floor, and the node has every body of it. It is not done(F).
+	RecentFloor   uint64 `protobuf:"varint,7,opt,name=recent_floor,json=recentFloor,proto3" json:"recent_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReconcileReport) Reset() {
@@ -283,6 +285,13 @@ func (x *ReconcileReport) GetAnsweredNodeIds() []uint32 {
 		return x.AnsweredNodeIds
 	}
 	return nil
+}
+
+func (x *ReconcileReport) GetRecentFloor() uint64 {
+	if x != nil {
+		return x.RecentFloor
+	}
+	return 0
 }
 
 type StorageStats struct {
@@ -657,8 +666,10 @@ type HeartbeatRequest struct {
 	RepeatedWriters map[uint64]uint32 `protobuf:"bytes,80,rep,name=repeated_writers,json=repeatedWriters,proto3" json:"repeated_writers,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The epoch of the node's map if that is unconfirmed or contradicted, and otherwise 0.
 	UntrustedMapEpoch uint64 `protobuf:"varint,81,opt,name=untrusted_map_epoch,json=untrustedMapEpoch,proto3" json:"untrusted_map_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A floor that was published before a gateway's oldest unanswered write to a storage node started, or 0.
+	SettledFloor  uint64 `protobuf:"varint,55,opt,name=settled_floor,json=settledFloor,proto3" json:"settled_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -817,6 +828,13 @@ func (x *HeartbeatRequest) GetUntrustedMapEpoch() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetSettledFloor() uint64 {
+	if x != nil {
+		return x.SettledFloor
+	}
+	return 0
+}
+
 // A gateway's writes to one storage node since its previous heartbeat.
 type StoreCounts struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -890,7 +908,10 @@ type ReconcileOrder struct {
 	// The other members may have the same order, so the node offers to share its scans with them.
 	IsShared bool `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	// The node is a previous member. It only deletes unreferenced copies, once per min_epoch_floor, and reports nothing.
-	IsCollection  bool `protobuf:"varint,80,opt,name=is_collection,json=isCollection,proto3" json:"is_collection,omitempty"`
+	IsCollection bool `protobuf:"varint,80,opt,name=is_collection,json=isCollection,proto3" json:"is_collection,omitempty"`
+	// If not 0, the node need only pull the bodies of the puts that index groups applied under this floor or a later one.
+	// From feature level 3 on.
+	RecentFloor   uint64 `protobuf:"varint,5,opt,name=recent_floor,json=recentFloor,proto3" json:"recent_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +979,13 @@ func (x *ReconcileOrder) GetIsCollection() bool {
 		return x.IsCollection
 	}
 	return false
+}
+
+func (x *ReconcileOrder) GetRecentFloor() uint64 {
+	if x != nil {
+		return x.RecentFloor
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -1364,7 +1392,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12)\n" +
 	"\x10registered_epoch\x18\x01 \x01(\x04R\x0fregisteredEpoch\x12\x1f\n" +
 	"\vis_outdated\x18F \x01(\bR\n" +
-	"isOutdated\"\xec\x01\n" +
+	"isOutdated\"\x8f\x02\n" +
 	"\x0fReconcileReport\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -1373,7 +1401,8 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"isComplete\x12#\n" +
 	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\x12.\n" +
 	"\x13missing_storage_ids\x18\x05 \x01(\fR\x11missingStorageIds\x12*\n" +
-	"\x11answered_node_ids\x18\x06 \x03(\rR\x0fansweredNodeIds\"\xd7\x03\n" +
+	"\x11answered_node_ids\x18\x06 \x03(\rR\x0fansweredNodeIds\x12!\n" +
+	"\frecent_floor\x18\a \x01(\x04R\vrecentFloor\"\xd7\x03\n" +
 	"\fStorageStats\x12\x1d\n" +
 	"\n" +
 	"body_count\x18\x01 \x01(\x04R\tbodyCount\x12\x1d\n" +
@@ -1408,7 +1437,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x13refused_replica_ids\x18\x81\x01 \x03(\v2+.certkv.ControlStats.RefusedReplicaIdsEntryR\x11refusedReplicaIds\x1aD\n" +
 	"\x16RefusedReplicaIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa9\b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xce\b\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12.\n" +
 	"\astorage\x18\x02 \x01(\v2\x14.certkv.StorageStatsR\astorage\x12.\n" +
@@ -1427,7 +1456,8 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x05nonce\x185 \x01(\x06R\x05nonce\x12d\n" +
 	"\x14unregistered_writers\x186 \x03(\v21.certkv.HeartbeatRequest.UnregisteredWritersEntryR\x13unregisteredWriters\x12X\n" +
 	"\x10repeated_writers\x18P \x03(\v2-.certkv.HeartbeatRequest.RepeatedWritersEntryR\x0frepeatedWriters\x12.\n" +
-	"\x13untrusted_map_epoch\x18Q \x01(\x04R\x11untrustedMapEpoch\x1aF\n" +
+	"\x13untrusted_map_epoch\x18Q \x01(\x04R\x11untrustedMapEpoch\x12#\n" +
+	"\rsettled_floor\x187 \x01(\x04R\fsettledFloor\x1aF\n" +
 	"\x18UnregisteredWritersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aB\n" +
@@ -1438,13 +1468,14 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"late_count\x18\x02 \x01(\rR\tlateCount\x12!\n" +
-	"\ftimely_count\x18\x03 \x01(\rR\vtimelyCount\"\xaf\x01\n" +
+	"\ftimely_count\x18\x03 \x01(\rR\vtimelyCount\"\xd2\x01\n" +
 	"\x0eReconcileOrder\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12&\n" +
 	"\x0fmin_epoch_floor\x18\x02 \x01(\x04R\rminEpochFloor\x12\x1b\n" +
 	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x1b\n" +
 	"\tis_shared\x18\x04 \x01(\bR\bisShared\x12#\n" +
-	"\ris_collection\x18P \x01(\bR\fisCollection\"\xe8\x01\n" +
+	"\ris_collection\x18P \x01(\bR\fisCollection\x12!\n" +
+	"\frecent_floor\x18\x05 \x01(\x04R\vrecentFloor\"\xe8\x01\n" +
 	"\x11HeartbeatResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
 	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\x12\x1b\n" +

@@ -78,6 +78,7 @@ func (m *ReconcileReport) CloneVT() *ReconcileReport {
 	r.EpochFloor = m.EpochFloor
 	r.IsComplete = m.IsComplete
 	r.MissingCount = m.MissingCount
+	r.RecentFloor = m.RecentFloor
 	if rhs := m.MissingStorageIds; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -217,6 +218,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.PendingWriteAgeMs = m.PendingWriteAgeMs
 	r.Nonce = m.Nonce
 	r.UntrustedMapEpoch = m.UntrustedMapEpoch
+	r.SettledFloor = m.SettledFloor
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReconcileReport, len(rhs))
 		for k, v := range rhs {
@@ -305,6 +307,7 @@ func (m *ReconcileOrder) CloneVT() *ReconcileOrder {
 	r.IsRepair = m.IsRepair
 	r.IsShared = m.IsShared
 	r.IsCollection = m.IsCollection
+	r.RecentFloor = m.RecentFloor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -542,6 +545,9 @@ func (this *ReconcileReport) EqualVT(that *ReconcileReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RecentFloor != that.RecentFloor {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -830,6 +836,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 			return false
 		}
 	}
+	if this.SettledFloor != that.SettledFloor {
+		return false
+	}
 	if len(this.RepeatedWriters) != len(that.RepeatedWriters) {
 		return false
 	}
@@ -896,6 +905,9 @@ func (this *ReconcileOrder) EqualVT(that *ReconcileOrder) bool {
 		return false
 	}
 	if this.IsShared != that.IsShared {
+		return false
+	}
+	if this.RecentFloor != that.RecentFloor {
 		return false
 	}
 	if this.IsCollection != that.IsCollection {
@@ -1273,6 +1285,11 @@ func (m *ReconcileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecentFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentFloor))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.AnsweredNodeIds) > 0 {
 		var pksize2 int
@@ -1688,6 +1705,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.SettledFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettledFloor))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.UnregisteredWriters) > 0 {
 		for k := range m.UnregisteredWriters {
 			v := m.UnregisteredWriters[k]
@@ -1978,6 +2002,11 @@ func (m *ReconcileOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.RecentFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentFloor))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsShared {
 		i--
@@ -2460,6 +2489,9 @@ func (m *ReconcileReport) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.RecentFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecentFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2670,6 +2702,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.SettledFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettledFloor))
+	}
 	if len(m.RepeatedWriters) > 0 {
 		for k, v := range m.RepeatedWriters {
 			_ = k
@@ -2721,6 +2756,9 @@ func (m *ReconcileOrder) SizeVT() (n int) {
 	}
 	if m.IsShared {
 		n += 2
+	}
+	if m.RecentFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecentFloor))
 	}
 	if m.IsCollection {
 		n += 3
@@ -3485,6 +3523,25 @@ func (m *ReconcileReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredNodeIds", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentFloor", wireType)
+			}
+			m.RecentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -4989,6 +5046,25 @@ func (m *HeartbeatRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.UnregisteredWriters[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledFloor", wireType)
+			}
+			m.SettledFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedWriters", wireType)
@@ -5351,6 +5427,25 @@ func (m *ReconcileOrder) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsShared = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentFloor", wireType)
+			}
+			m.RecentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCollection", wireType)
@@ -6934,6 +7029,25 @@ func (m *ReconcileReport) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredNodeIds", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentFloor", wireType)
+			}
+			m.RecentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8441,6 +8555,25 @@ func (m *HeartbeatRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			}
 			m.UnregisteredWriters[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledFloor", wireType)
+			}
+			m.SettledFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettledFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedWriters", wireType)
@@ -8803,6 +8936,25 @@ func (m *ReconcileOrder) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsShared = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentFloor", wireType)
+			}
+			m.RecentFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsCollection", wireType)

@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/rpc"
@@ -13,14 +14,22 @@ import (
 func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func(*wire.ListReferencesResponse, error)) {
 	serveScan(s, request.GroupId, reply, func(read *state.Snapshot) (*wire.ListReferencesResponse, error) {
 		response := &wire.ListReferencesResponse{EpochFloor: read.EpochFloor, OwnedSpans: read.GetOwnedSpans(), FencedFloor: request.FencedFloor}
-		byteCount := 0
+		prefixes, err := decodePrefixes(request)
+		if err != nil {
+			return nil, err
+		}
 		var spare []byte
-		for _, encoded := range request.Prefixes {
-			prefix, err := body.DecodePrefix(encoded)
-			if err != nil {
-				return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+		list := func(index int) (referenceScan, error) { return s.listPrefix(request, read, prefixes[index], &spare) }
+		if request.RecentFloor != 0 {
+			lists, isComplete := read.ListRecentReferences(prefixes, request.RecentFloor)
+			response.LacksRecentCommits = !isComplete
+			list = func(index int) (referenceScan, error) {
+				return referenceScan{references: lists[index], fencedFloor: request.FencedFloor}, nil
 			}
-			listed, err := s.listPrefix(request, read, prefix, &spare)
+		}
+		byteCount := 0
+		for index := range prefixes {
+			listed, err := list(index)
 			if err != nil {
 				return nil, err
 			}
@@ -35,6 +44,20 @@ func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func
 		s.metrics.listedReferences.Add(float64(byteCount / state.ReferenceSize))
 		return response, s.checkIndependence(request.GroupId)
 	})
+}
+
+func decodePrefixes(request *wire.ListReferencesRequest) (prefixes []body.Prefix, err error) {
+	for _, encoded := range request.Prefixes {
+		prefix, err := body.DecodePrefix(encoded)
+		if err != nil {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+		}
+		if request.RecentFloor != 0 && len(prefixes) > 0 && (prefix.Length != prefixes[0].Length || slices.Contains(prefixes, prefix)) {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "prefix %s of a recent list is repeated, or has another length than %s", prefix, prefixes[0])
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	return prefixes, nil
 }
 
 // listPrefix appends the result of a new scan to spare, the unused part of the buffer of the request's scans.

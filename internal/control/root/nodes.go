@@ -42,6 +42,8 @@ func (t *transaction) registerNode(request *wire.Node) error {
 				request.Id, current.Name, current.Domain, request.Name, request.Domain)
 		case current.Incarnation == request.Incarnation:
 			return nil
+		case current.Role == wire.Role_ROLE_GATEWAY && t.HasRecentPasses():
+			t.endGatewayProcess(current)
 		}
 	}
 	node := t.editNode(request.Id)
@@ -117,7 +119,9 @@ func (t *transaction) removeNode(nodeID uint32) error {
 		}
 	}
 	t.editNode(nodeID).State = wire.NodeState_NODE_STATE_REMOVED
-	if node.Role == wire.Role_ROLE_GATEWAY && t.HasFeatureLevel(release.FeatureLevel2) {
+	if node.Role == wire.Role_ROLE_GATEWAY && t.HasRecentPasses() {
+		t.endGatewayProcess(node)
+	} else if node.Role == wire.Role_ROLE_GATEWAY && t.HasFeatureLevel(release.FeatureLevel2) {
 		t.recordGaps(NewClusterWideGaps())
 	}
 	for index, group := range t.Map.PlacementGroups {

@@ -49,7 +49,10 @@ type Header struct {
 	// The highest feature_level of an entry.
 	FeatureLevel uint32 `protobuf:"varint,25,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The last unix_ms of an entry. It only describes the histories of a halted group.
-	UnixMs        int64 `protobuf:"varint,60,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,60,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Sorted by node_id. These fields need feature level 3.
+	Gateways      []*GatewayProgress `protobuf:"bytes,26,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	RecentPass    *RecentPass        `protobuf:"bytes,27,opt,name=recent_pass,json=recentPass,proto3" json:"recent_pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +206,162 @@ func (x *Header) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *Header) GetGateways() []*GatewayProgress {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *Header) GetRecentPass() *RecentPass {
+	if x != nil {
+		return x.RecentPass
+	}
+	return nil
+}
+
+// Bounds the gaps that the registered process of a gateway may leave if it ends.
+type GatewayProgress struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NodeId      uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Each put that an index group applied under a lower floor has all its copies, a recorded gap, or a pass that covers it.
+	SettledFloor uint64 `protobuf:"varint,3,opt,name=settled_floor,json=settledFloor,proto3" json:"settled_floor,omitempty"`
+	// The process has sent its final heartbeat, so that holds for all of its puts.
+	IsFinished bool `protobuf:"varint,4,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	// The clock_ms of the last pass that started because the process was silent.
+	CoveredMs     int64 `protobuf:"varint,5,opt,name=covered_ms,json=coveredMs,proto3" json:"covered_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayProgress) Reset() {
+	*x = GatewayProgress{}
+	mi := &file_internal_control_root_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayProgress) ProtoMessage() {}
+
+func (x *GatewayProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayProgress.ProtoReflect.Descriptor instead.
+func (*GatewayProgress) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GatewayProgress) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *GatewayProgress) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *GatewayProgress) GetSettledFloor() uint64 {
+	if x != nil {
+		return x.SettledFloor
+	}
+	return 0
+}
+
+func (x *GatewayProgress) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
+func (x *GatewayProgress) GetCoveredMs() int64 {
+	if x != nil {
+		return x.CoveredMs
+	}
+	return 0
+}
+
+// Every member must pull the bodies of the puts that were applied under start_floor or later, after a fence of fence_epoch.
+type RecentPass struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StartFloor uint64                 `protobuf:"varint,1,opt,name=start_floor,json=startFloor,proto3" json:"start_floor,omitempty"`
+	FenceEpoch uint64                 `protobuf:"varint,2,opt,name=fence_epoch,json=fenceEpoch,proto3" json:"fence_epoch,omitempty"`
+	// Only silent gateways have caused it, which may still report their gaps themselves. It degrades no placement group.
+	IsPrecaution  bool `protobuf:"varint,3,opt,name=is_precaution,json=isPrecaution,proto3" json:"is_precaution,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentPass) Reset() {
+	*x = RecentPass{}
+	mi := &file_internal_control_root_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentPass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentPass) ProtoMessage() {}
+
+func (x *RecentPass) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentPass.ProtoReflect.Descriptor instead.
+func (*RecentPass) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecentPass) GetStartFloor() uint64 {
+	if x != nil {
+		return x.StartFloor
+	}
+	return 0
+}
+
+func (x *RecentPass) GetFenceEpoch() uint64 {
+	if x != nil {
+		return x.FenceEpoch
+	}
+	return 0
+}
+
+func (x *RecentPass) GetIsPrecaution() bool {
+	if x != nil {
+		return x.IsPrecaution
+	}
+	return false
+}
+
 // The reconciliation state of a placement group. It is replicated, but is not part of the map.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +380,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_control_root_state_proto_msgTypes[1]
+	mi := &file_internal_control_root_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +392,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[1]
+	mi := &file_internal_control_root_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +405,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Progress) GetReconciledFloors() []uint64 {
@@ -288,7 +447,7 @@ type MoveState struct {
 
 func (x *MoveState) Reset() {
 	*x = MoveState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[2]
+	mi := &file_internal_control_root_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +459,7 @@ func (x *MoveState) String() string {
 func (*MoveState) ProtoMessage() {}
 
 func (x *MoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[2]
+	mi := &file_internal_control_root_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +472,7 @@ func (x *MoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveState.ProtoReflect.Descriptor instead.
 func (*MoveState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoveState) GetRevision() uint64 {
@@ -347,7 +506,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_control_root_state_proto_msgTypes[3]
+	mi := &file_internal_control_root_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +518,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[3]
+	mi := &file_internal_control_root_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +531,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetClockMs() int64 {
@@ -437,6 +596,7 @@ type Command struct {
 	//	*Command_ReportDone
 	//	*Command_MarkDamaged
 	//	*Command_RecordGaps
+	//	*Command_UpdateGateways
 	//	*Command_DoublePlacementGroups
 	//	*Command_AddGroup
 	//	*Command_SetVoters
@@ -463,7 +623,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_control_root_state_proto_msgTypes[4]
+	mi := &file_internal_control_root_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +635,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[4]
+	mi := &file_internal_control_root_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +648,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetRequestId() uint64 {
@@ -654,6 +814,15 @@ func (x *Command) GetRecordGaps() *RecordGaps {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_RecordGaps); ok {
 			return x.RecordGaps
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUpdateGateways() *UpdateGateways {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_UpdateGateways); ok {
+			return x.UpdateGateways
 		}
 	}
 	return nil
@@ -891,6 +1060,11 @@ type Command_RecordGaps struct {
 	RecordGaps *RecordGaps `protobuf:"bytes,51,opt,name=record_gaps,json=recordGaps,proto3,oneof"`
 }
 
+type Command_UpdateGateways struct {
+	// From feature level 3 on.
+	UpdateGateways *UpdateGateways `protobuf:"bytes,52,opt,name=update_gateways,json=updateGateways,proto3,oneof"`
+}
+
 type Command_DoublePlacementGroups struct {
 	DoublePlacementGroups *wire.Empty `protobuf:"bytes,15,opt,name=double_placement_groups,json=doublePlacementGroups,proto3,oneof"`
 }
@@ -999,6 +1173,8 @@ func (*Command_MarkDamaged) isCommand_Kind() {}
 
 func (*Command_RecordGaps) isCommand_Kind() {}
 
+func (*Command_UpdateGateways) isCommand_Kind() {}
+
 func (*Command_DoublePlacementGroups) isCommand_Kind() {}
 
 func (*Command_AddGroup) isCommand_Kind() {}
@@ -1051,7 +1227,7 @@ type RequestResult struct {
 
 func (x *RequestResult) Reset() {
 	*x = RequestResult{}
-	mi := &file_internal_control_root_state_proto_msgTypes[5]
+	mi := &file_internal_control_root_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1239,7 @@ func (x *RequestResult) String() string {
 func (*RequestResult) ProtoMessage() {}
 
 func (x *RequestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[5]
+	mi := &file_internal_control_root_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1252,7 @@ func (x *RequestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestResult.ProtoReflect.Descriptor instead.
 func (*RequestResult) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RequestResult) GetRequestId() uint64 {
@@ -1124,7 +1300,7 @@ type RequestedMove struct {
 
 func (x *RequestedMove) Reset() {
 	*x = RequestedMove{}
-	mi := &file_internal_control_root_state_proto_msgTypes[6]
+	mi := &file_internal_control_root_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1312,7 @@ func (x *RequestedMove) String() string {
 func (*RequestedMove) ProtoMessage() {}
 
 func (x *RequestedMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[6]
+	mi := &file_internal_control_root_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1325,7 @@ func (x *RequestedMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestedMove.ProtoReflect.Descriptor instead.
 func (*RequestedMove) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RequestedMove) GetSpan() *wire.Span {
@@ -1178,7 +1354,7 @@ type Initialize struct {
 
 func (x *Initialize) Reset() {
 	*x = Initialize{}
-	mi := &file_internal_control_root_state_proto_msgTypes[7]
+	mi := &file_internal_control_root_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1366,7 @@ func (x *Initialize) String() string {
 func (*Initialize) ProtoMessage() {}
 
 func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[7]
+	mi := &file_internal_control_root_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1379,7 @@ func (x *Initialize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
 func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Initialize) GetMap() *wire.MapDelta {
@@ -1247,7 +1423,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[8]
+	mi := &file_internal_control_root_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1435,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[8]
+	mi := &file_internal_control_root_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1448,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetNodeState) GetNodeId() uint32 {
@@ -1319,7 +1495,7 @@ type UpdateNodes struct {
 
 func (x *UpdateNodes) Reset() {
 	*x = UpdateNodes{}
-	mi := &file_internal_control_root_state_proto_msgTypes[9]
+	mi := &file_internal_control_root_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1507,7 @@ func (x *UpdateNodes) String() string {
 func (*UpdateNodes) ProtoMessage() {}
 
 func (x *UpdateNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[9]
+	mi := &file_internal_control_root_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1520,7 @@ func (x *UpdateNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodes.ProtoReflect.Descriptor instead.
 func (*UpdateNodes) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateNodes) GetNodeIds() []uint32 {
@@ -1400,7 +1576,7 @@ type RemoveNode struct {
 
 func (x *RemoveNode) Reset() {
 	*x = RemoveNode{}
-	mi := &file_internal_control_root_state_proto_msgTypes[10]
+	mi := &file_internal_control_root_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1588,7 @@ func (x *RemoveNode) String() string {
 func (*RemoveNode) ProtoMessage() {}
 
 func (x *RemoveNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[10]
+	mi := &file_internal_control_root_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1601,7 @@ func (x *RemoveNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNode.ProtoReflect.Descriptor instead.
 func (*RemoveNode) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveNode) GetNodeId() uint32 {
@@ -1455,7 +1631,7 @@ type RecordLoss struct {
 
 func (x *RecordLoss) Reset() {
 	*x = RecordLoss{}
-	mi := &file_internal_control_root_state_proto_msgTypes[11]
+	mi := &file_internal_control_root_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1643,7 @@ func (x *RecordLoss) String() string {
 func (*RecordLoss) ProtoMessage() {}
 
 func (x *RecordLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[11]
+	mi := &file_internal_control_root_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1656,7 @@ func (x *RecordLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLoss.ProtoReflect.Descriptor instead.
 func (*RecordLoss) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordLoss) GetNodeIds() []uint32 {
@@ -1518,7 +1694,7 @@ type CheckHistory struct {
 
 func (x *CheckHistory) Reset() {
 	*x = CheckHistory{}
-	mi := &file_internal_control_root_state_proto_msgTypes[12]
+	mi := &file_internal_control_root_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1706,7 @@ func (x *CheckHistory) String() string {
 func (*CheckHistory) ProtoMessage() {}
 
 func (x *CheckHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[12]
+	mi := &file_internal_control_root_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1719,7 @@ func (x *CheckHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckHistory.ProtoReflect.Descriptor instead.
 func (*CheckHistory) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckHistory) GetNodeId() uint32 {
@@ -1585,7 +1761,7 @@ type AddHolder struct {
 
 func (x *AddHolder) Reset() {
 	*x = AddHolder{}
-	mi := &file_internal_control_root_state_proto_msgTypes[13]
+	mi := &file_internal_control_root_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1773,7 @@ func (x *AddHolder) String() string {
 func (*AddHolder) ProtoMessage() {}
 
 func (x *AddHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[13]
+	mi := &file_internal_control_root_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1786,7 @@ func (x *AddHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHolder.ProtoReflect.Descriptor instead.
 func (*AddHolder) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddHolder) GetNodeId() uint32 {
@@ -1638,7 +1814,7 @@ type PublishFloor struct {
 
 func (x *PublishFloor) Reset() {
 	*x = PublishFloor{}
-	mi := &file_internal_control_root_state_proto_msgTypes[14]
+	mi := &file_internal_control_root_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1826,7 @@ func (x *PublishFloor) String() string {
 func (*PublishFloor) ProtoMessage() {}
 
 func (x *PublishFloor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[14]
+	mi := &file_internal_control_root_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1839,7 @@ func (x *PublishFloor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishFloor.ProtoReflect.Descriptor instead.
 func (*PublishFloor) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PublishFloor) GetEpochFloor() uint64 {
@@ -1693,7 +1869,7 @@ type UpdateSettings struct {
 
 func (x *UpdateSettings) Reset() {
 	*x = UpdateSettings{}
-	mi := &file_internal_control_root_state_proto_msgTypes[15]
+	mi := &file_internal_control_root_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1881,7 @@ func (x *UpdateSettings) String() string {
 func (*UpdateSettings) ProtoMessage() {}
 
 func (x *UpdateSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[15]
+	mi := &file_internal_control_root_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1894,7 @@ func (x *UpdateSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettings.ProtoReflect.Descriptor instead.
 func (*UpdateSettings) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateSettings) GetRepairDelayMs() uint64 {
@@ -1768,7 +1944,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_control_root_state_proto_msgTypes[16]
+	mi := &file_internal_control_root_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1956,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[16]
+	mi := &file_internal_control_root_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1969,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Assignment) GetPrefix() uint32 {
@@ -1826,7 +2002,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_control_root_state_proto_msgTypes[17]
+	mi := &file_internal_control_root_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2014,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[17]
+	mi := &file_internal_control_root_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2027,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Placement) GetAssignments() []*Assignment {
@@ -1874,7 +2050,7 @@ type ReportDone struct {
 
 func (x *ReportDone) Reset() {
 	*x = ReportDone{}
-	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	mi := &file_internal_control_root_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2062,7 @@ func (x *ReportDone) String() string {
 func (*ReportDone) ProtoMessage() {}
 
 func (x *ReportDone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[18]
+	mi := &file_internal_control_root_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2075,7 @@ func (x *ReportDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDone.ProtoReflect.Descriptor instead.
 func (*ReportDone) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReportDone) GetNodeId() uint32 {
@@ -1939,7 +2115,7 @@ type MarkDamaged struct {
 
 func (x *MarkDamaged) Reset() {
 	*x = MarkDamaged{}
-	mi := &file_internal_control_root_state_proto_msgTypes[19]
+	mi := &file_internal_control_root_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2127,7 @@ func (x *MarkDamaged) String() string {
 func (*MarkDamaged) ProtoMessage() {}
 
 func (x *MarkDamaged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[19]
+	mi := &file_internal_control_root_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2140,7 @@ func (x *MarkDamaged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamaged.ProtoReflect.Descriptor instead.
 func (*MarkDamaged) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarkDamaged) GetPrefixes() []uint32 {
@@ -1985,7 +2161,7 @@ type RecordGaps struct {
 
 func (x *RecordGaps) Reset() {
 	*x = RecordGaps{}
-	mi := &file_internal_control_root_state_proto_msgTypes[20]
+	mi := &file_internal_control_root_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2173,7 @@ func (x *RecordGaps) String() string {
 func (*RecordGaps) ProtoMessage() {}
 
 func (x *RecordGaps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[20]
+	mi := &file_internal_control_root_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2186,7 @@ func (x *RecordGaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordGaps.ProtoReflect.Descriptor instead.
 func (*RecordGaps) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecordGaps) GetPrefixes() []uint32 {
@@ -2027,6 +2203,70 @@ func (x *RecordGaps) GetNodeIds() []uint32 {
 	return nil
 }
 
+// Its fields apply in order.
+type UpdateGateways struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ends the recent pass if that has this fence_epoch.
+	FinishedFenceEpoch uint64 `protobuf:"varint,1,opt,name=finished_fence_epoch,json=finishedFenceEpoch,proto3" json:"finished_fence_epoch,omitempty"`
+	// The gaps that these gateways have reported must be recorded in the same entry or an earlier one.
+	Reports []*GatewayProgress `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
+	// Starts a recent pass for these gateways.
+	SilentNodeIds []uint32 `protobuf:"varint,3,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateGateways) Reset() {
+	*x = UpdateGateways{}
+	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateGateways) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateGateways) ProtoMessage() {}
+
+func (x *UpdateGateways) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateGateways.ProtoReflect.Descriptor instead.
+func (*UpdateGateways) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *UpdateGateways) GetFinishedFenceEpoch() uint64 {
+	if x != nil {
+		return x.FinishedFenceEpoch
+	}
+	return 0
+}
+
+func (x *UpdateGateways) GetReports() []*GatewayProgress {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *UpdateGateways) GetSilentNodeIds() []uint32 {
+	if x != nil {
+		return x.SilentNodeIds
+	}
+	return nil
+}
+
 type SetVoters struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -2039,7 +2279,7 @@ type SetVoters struct {
 
 func (x *SetVoters) Reset() {
 	*x = SetVoters{}
-	mi := &file_internal_control_root_state_proto_msgTypes[21]
+	mi := &file_internal_control_root_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2291,7 @@ func (x *SetVoters) String() string {
 func (*SetVoters) ProtoMessage() {}
 
 func (x *SetVoters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[21]
+	mi := &file_internal_control_root_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2304,7 @@ func (x *SetVoters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVoters.ProtoReflect.Descriptor instead.
 func (*SetVoters) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetVoters) GetGroupId() uint32 {
@@ -2098,7 +2338,7 @@ type SettleGroup struct {
 
 func (x *SettleGroup) Reset() {
 	*x = SettleGroup{}
-	mi := &file_internal_control_root_state_proto_msgTypes[22]
+	mi := &file_internal_control_root_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2350,7 @@ func (x *SettleGroup) String() string {
 func (*SettleGroup) ProtoMessage() {}
 
 func (x *SettleGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[22]
+	mi := &file_internal_control_root_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2363,7 @@ func (x *SettleGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleGroup.ProtoReflect.Descriptor instead.
 func (*SettleGroup) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SettleGroup) GetGroupId() uint32 {
@@ -2150,7 +2390,7 @@ type SetPreferredLeader struct {
 
 func (x *SetPreferredLeader) Reset() {
 	*x = SetPreferredLeader{}
-	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	mi := &file_internal_control_root_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2402,7 @@ func (x *SetPreferredLeader) String() string {
 func (*SetPreferredLeader) ProtoMessage() {}
 
 func (x *SetPreferredLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[23]
+	mi := &file_internal_control_root_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2415,7 @@ func (x *SetPreferredLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPreferredLeader.ProtoReflect.Descriptor instead.
 func (*SetPreferredLeader) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetPreferredLeader) GetGroupId() uint32 {
@@ -2203,7 +2443,7 @@ type SaveMoveState struct {
 
 func (x *SaveMoveState) Reset() {
 	*x = SaveMoveState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[24]
+	mi := &file_internal_control_root_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2455,7 @@ func (x *SaveMoveState) String() string {
 func (*SaveMoveState) ProtoMessage() {}
 
 func (x *SaveMoveState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[24]
+	mi := &file_internal_control_root_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2468,7 @@ func (x *SaveMoveState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveMoveState.ProtoReflect.Descriptor instead.
 func (*SaveMoveState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SaveMoveState) GetExpectedRevision() uint64 {
@@ -2266,7 +2506,7 @@ type UpdateTenant struct {
 
 func (x *UpdateTenant) Reset() {
 	*x = UpdateTenant{}
-	mi := &file_internal_control_root_state_proto_msgTypes[25]
+	mi := &file_internal_control_root_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2518,7 @@ func (x *UpdateTenant) String() string {
 func (*UpdateTenant) ProtoMessage() {}
 
 func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[25]
+	mi := &file_internal_control_root_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2531,7 @@ func (x *UpdateTenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenant.ProtoReflect.Descriptor instead.
 func (*UpdateTenant) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateTenant) GetTenantId() uint64 {
@@ -2341,7 +2581,7 @@ type SetTenantState struct {
 
 func (x *SetTenantState) Reset() {
 	*x = SetTenantState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[26]
+	mi := &file_internal_control_root_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2593,7 @@ func (x *SetTenantState) String() string {
 func (*SetTenantState) ProtoMessage() {}
 
 func (x *SetTenantState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[26]
+	mi := &file_internal_control_root_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2606,7 @@ func (x *SetTenantState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantState.ProtoReflect.Descriptor instead.
 func (*SetTenantState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetTenantState) GetTenantId() uint64 {
@@ -2401,7 +2641,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[27]
+	mi := &file_internal_control_root_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2653,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[27]
+	mi := &file_internal_control_root_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2666,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddToken) GetTenantId() uint64 {
@@ -2453,7 +2693,7 @@ type RevokeToken struct {
 
 func (x *RevokeToken) Reset() {
 	*x = RevokeToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[28]
+	mi := &file_internal_control_root_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2705,7 @@ func (x *RevokeToken) String() string {
 func (*RevokeToken) ProtoMessage() {}
 
 func (x *RevokeToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[28]
+	mi := &file_internal_control_root_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2718,7 @@ func (x *RevokeToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeToken.ProtoReflect.Descriptor instead.
 func (*RevokeToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeToken) GetTenantId() uint64 {
@@ -2509,7 +2749,7 @@ type ReportID struct {
 
 func (x *ReportID) Reset() {
 	*x = ReportID{}
-	mi := &file_internal_control_root_state_proto_msgTypes[29]
+	mi := &file_internal_control_root_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2761,7 @@ func (x *ReportID) String() string {
 func (*ReportID) ProtoMessage() {}
 
 func (x *ReportID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[29]
+	mi := &file_internal_control_root_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2774,7 @@ func (x *ReportID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportID.ProtoReflect.Descriptor instead.
 func (*ReportID) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReportID) GetNodeId() uint32 {
@@ -2576,7 +2816,7 @@ type AddRequestCounts struct {
 
 func (x *AddRequestCounts) Reset() {
 	*x = AddRequestCounts{}
-	mi := &file_internal_control_root_state_proto_msgTypes[30]
+	mi := &file_internal_control_root_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2828,7 @@ func (x *AddRequestCounts) String() string {
 func (*AddRequestCounts) ProtoMessage() {}
 
 func (x *AddRequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[30]
+	mi := &file_internal_control_root_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2841,7 @@ func (x *AddRequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequestCounts.ProtoReflect.Descriptor instead.
 func (*AddRequestCounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddRequestCounts) GetReportIds() []*ReportID {
@@ -2630,7 +2870,7 @@ type RecentTotals struct {
 
 func (x *RecentTotals) Reset() {
 	*x = RecentTotals{}
-	mi := &file_internal_control_root_state_proto_msgTypes[31]
+	mi := &file_internal_control_root_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2882,7 @@ func (x *RecentTotals) String() string {
 func (*RecentTotals) ProtoMessage() {}
 
 func (x *RecentTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[31]
+	mi := &file_internal_control_root_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2895,7 @@ func (x *RecentTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentTotals.ProtoReflect.Descriptor instead.
 func (*RecentTotals) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecentTotals) GetSequence() uint64 {
@@ -2676,7 +2916,7 @@ var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/control/root/state.proto\x12\vcertkv.root\x1a!internal/cluster/wire/index.proto\x1a\x1finternal/cluster/wire/map.proto\x1a$internal/cluster/wire/metering.proto\x1a$internal/cluster/wire/recovery.proto\x1a\"internal/cluster/wire/tenant.proto\"\xa0\x05\n" +
+	"!internal/control/root/state.proto\x12\vcertkv.root\x1a!internal/cluster/wire/index.proto\x1a\x1finternal/cluster/wire/map.proto\x1a$internal/cluster/wire/metering.proto\x1a$internal/cluster/wire/recovery.proto\x1a\"internal/cluster/wire/tenant.proto\"\x94\x06\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -2699,7 +2939,25 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"minGroupId\x12)\n" +
 	"\ahistory\x18\x14 \x01(\v2\x0f.certkv.HistoryR\ahistory\x12#\n" +
 	"\rfeature_level\x18\x19 \x01(\rR\ffeatureLevel\x12\x17\n" +
-	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xaa\x01\n" +
+	"\aunix_ms\x18< \x01(\x03R\x06unixMs\x128\n" +
+	"\bgateways\x18\x1a \x03(\v2\x1c.certkv.root.GatewayProgressR\bgateways\x128\n" +
+	"\vrecent_pass\x18\x1b \x01(\v2\x17.certkv.root.RecentPassR\n" +
+	"recentPass\"\xb1\x01\n" +
+	"\x0fGatewayProgress\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12#\n" +
+	"\rsettled_floor\x18\x03 \x01(\x04R\fsettledFloor\x12\x1f\n" +
+	"\vis_finished\x18\x04 \x01(\bR\n" +
+	"isFinished\x12\x1d\n" +
+	"\n" +
+	"covered_ms\x18\x05 \x01(\x03R\tcoveredMs\"s\n" +
+	"\n" +
+	"RecentPass\x12\x1f\n" +
+	"\vstart_floor\x18\x01 \x01(\x04R\n" +
+	"startFloor\x12\x1f\n" +
+	"\vfence_epoch\x18\x02 \x01(\x04R\n" +
+	"fenceEpoch\x12#\n" +
+	"\ris_precaution\x18\x03 \x01(\bR\fisPrecaution\"\xaa\x01\n" +
 	"\bProgress\x12+\n" +
 	"\x11reconciled_floors\x18\x01 \x03(\x04R\x10reconciledFloors\x12#\n" +
 	"\rdamaged_epoch\x18\x02 \x01(\x04R\fdamagedEpoch\x12-\n" +
@@ -2715,7 +2973,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\tbranch_id\x18\n" +
 	" \x01(\x06R\bbranchId\x12#\n" +
 	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12\x17\n" +
-	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xe7\x11\n" +
+	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xaf\x12\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +
@@ -2746,7 +3004,8 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"reportDone\x12=\n" +
 	"\fmark_damaged\x18\x0e \x01(\v2\x18.certkv.root.MarkDamagedH\x00R\vmarkDamaged\x12:\n" +
 	"\vrecord_gaps\x183 \x01(\v2\x17.certkv.root.RecordGapsH\x00R\n" +
-	"recordGaps\x12G\n" +
+	"recordGaps\x12F\n" +
+	"\x0fupdate_gateways\x184 \x01(\v2\x1b.certkv.root.UpdateGatewaysH\x00R\x0eupdateGateways\x12G\n" +
 	"\x17double_placement_groups\x18\x0f \x01(\v2\r.certkv.EmptyH\x00R\x15doublePlacementGroups\x125\n" +
 	"\tadd_group\x18\x10 \x01(\v2\x16.certkv.root.SetVotersH\x00R\baddGroup\x127\n" +
 	"\n" +
@@ -2858,7 +3117,11 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
 	"RecordGaps\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\rR\bprefixes\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"f\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xa2\x01\n" +
+	"\x0eUpdateGateways\x120\n" +
+	"\x14finished_fence_epoch\x18\x01 \x01(\x04R\x12finishedFenceEpoch\x126\n" +
+	"\areports\x18\x02 \x03(\v2\x1c.certkv.root.GatewayProgressR\areports\x12&\n" +
+	"\x0fsilent_node_ids\x18\x03 \x03(\rR\rsilentNodeIds\"f\n" +
 	"\tSetVoters\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\x12#\n" +
@@ -2920,111 +3183,118 @@ func file_internal_control_root_state_proto_rawDescGZIP() []byte {
 	return file_internal_control_root_state_proto_rawDescData
 }
 
-var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_control_root_state_proto_goTypes = []any{
 	(*Header)(nil),                 // 0: certkv.root.Header
-	(*Progress)(nil),               // 1: certkv.root.Progress
-	(*MoveState)(nil),              // 2: certkv.root.MoveState
-	(*Entry)(nil),                  // 3: certkv.root.Entry
-	(*Command)(nil),                // 4: certkv.root.Command
-	(*RequestResult)(nil),          // 5: certkv.root.RequestResult
-	(*RequestedMove)(nil),          // 6: certkv.root.RequestedMove
-	(*Initialize)(nil),             // 7: certkv.root.Initialize
-	(*SetNodeState)(nil),           // 8: certkv.root.SetNodeState
-	(*UpdateNodes)(nil),            // 9: certkv.root.UpdateNodes
-	(*RemoveNode)(nil),             // 10: certkv.root.RemoveNode
-	(*RecordLoss)(nil),             // 11: certkv.root.RecordLoss
-	(*CheckHistory)(nil),           // 12: certkv.root.CheckHistory
-	(*AddHolder)(nil),              // 13: certkv.root.AddHolder
-	(*PublishFloor)(nil),           // 14: certkv.root.PublishFloor
-	(*UpdateSettings)(nil),         // 15: certkv.root.UpdateSettings
-	(*Assignment)(nil),             // 16: certkv.root.Assignment
-	(*Placement)(nil),              // 17: certkv.root.Placement
-	(*ReportDone)(nil),             // 18: certkv.root.ReportDone
-	(*MarkDamaged)(nil),            // 19: certkv.root.MarkDamaged
-	(*RecordGaps)(nil),             // 20: certkv.root.RecordGaps
-	(*SetVoters)(nil),              // 21: certkv.root.SetVoters
-	(*SettleGroup)(nil),            // 22: certkv.root.SettleGroup
-	(*SetPreferredLeader)(nil),     // 23: certkv.root.SetPreferredLeader
-	(*SaveMoveState)(nil),          // 24: certkv.root.SaveMoveState
-	(*UpdateTenant)(nil),           // 25: certkv.root.UpdateTenant
-	(*SetTenantState)(nil),         // 26: certkv.root.SetTenantState
-	(*AddToken)(nil),               // 27: certkv.root.AddToken
-	(*RevokeToken)(nil),            // 28: certkv.root.RevokeToken
-	(*ReportID)(nil),               // 29: certkv.root.ReportID
-	(*AddRequestCounts)(nil),       // 30: certkv.root.AddRequestCounts
-	(*RecentTotals)(nil),           // 31: certkv.root.RecentTotals
-	(*wire.Settings)(nil),          // 32: certkv.Settings
-	(*wire.Token)(nil),             // 33: certkv.Token
-	(*wire.History)(nil),           // 34: certkv.History
-	(*wire.Node)(nil),              // 35: certkv.Node
-	(*wire.Empty)(nil),             // 36: certkv.Empty
-	(*wire.ReplicaMembership)(nil), // 37: certkv.ReplicaMembership
-	(*wire.Tenant)(nil),            // 38: certkv.Tenant
-	(*wire.Span)(nil),              // 39: certkv.Span
-	(*wire.MapDelta)(nil),          // 40: certkv.MapDelta
-	(wire.NodeState)(0),            // 41: certkv.NodeState
-	(*wire.HistoryPoint)(nil),      // 42: certkv.HistoryPoint
-	(*wire.Route)(nil),             // 43: certkv.Route
-	(wire.TenantState)(0),          // 44: certkv.TenantState
-	(*wire.ProcessStart)(nil),      // 45: certkv.ProcessStart
-	(*wire.RequestCounts)(nil),     // 46: certkv.RequestCounts
+	(*GatewayProgress)(nil),        // 1: certkv.root.GatewayProgress
+	(*RecentPass)(nil),             // 2: certkv.root.RecentPass
+	(*Progress)(nil),               // 3: certkv.root.Progress
+	(*MoveState)(nil),              // 4: certkv.root.MoveState
+	(*Entry)(nil),                  // 5: certkv.root.Entry
+	(*Command)(nil),                // 6: certkv.root.Command
+	(*RequestResult)(nil),          // 7: certkv.root.RequestResult
+	(*RequestedMove)(nil),          // 8: certkv.root.RequestedMove
+	(*Initialize)(nil),             // 9: certkv.root.Initialize
+	(*SetNodeState)(nil),           // 10: certkv.root.SetNodeState
+	(*UpdateNodes)(nil),            // 11: certkv.root.UpdateNodes
+	(*RemoveNode)(nil),             // 12: certkv.root.RemoveNode
+	(*RecordLoss)(nil),             // 13: certkv.root.RecordLoss
+	(*CheckHistory)(nil),           // 14: certkv.root.CheckHistory
+	(*AddHolder)(nil),              // 15: certkv.root.AddHolder
+	(*PublishFloor)(nil),           // 16: certkv.root.PublishFloor
+	(*UpdateSettings)(nil),         // 17: certkv.root.UpdateSettings
+	(*Assignment)(nil),             // 18: certkv.root.Assignment
+	(*Placement)(nil),              // 19: certkv.root.Placement
+	(*ReportDone)(nil),             // 20: certkv.root.ReportDone
+	(*MarkDamaged)(nil),            // 21: certkv.root.MarkDamaged
+	(*RecordGaps)(nil),             // 22: certkv.root.RecordGaps
+	(*UpdateGateways)(nil),         // 23: certkv.root.UpdateGateways
+	(*SetVoters)(nil),              // 24: certkv.root.SetVoters
+	(*SettleGroup)(nil),            // 25: certkv.root.SettleGroup
+	(*SetPreferredLeader)(nil),     // 26: certkv.root.SetPreferredLeader
+	(*SaveMoveState)(nil),          // 27: certkv.root.SaveMoveState
+	(*UpdateTenant)(nil),           // 28: certkv.root.UpdateTenant
+	(*SetTenantState)(nil),         // 29: certkv.root.SetTenantState
+	(*AddToken)(nil),               // 30: certkv.root.AddToken
+	(*RevokeToken)(nil),            // 31: certkv.root.RevokeToken
+	(*ReportID)(nil),               // 32: certkv.root.ReportID
+	(*AddRequestCounts)(nil),       // 33: certkv.root.AddRequestCounts
+	(*RecentTotals)(nil),           // 34: certkv.root.RecentTotals
+	(*wire.Settings)(nil),          // 35: certkv.Settings
+	(*wire.Token)(nil),             // 36: certkv.Token
+	(*wire.History)(nil),           // 37: certkv.History
+	(*wire.Node)(nil),              // 38: certkv.Node
+	(*wire.Empty)(nil),             // 39: certkv.Empty
+	(*wire.ReplicaMembership)(nil), // 40: certkv.ReplicaMembership
+	(*wire.Tenant)(nil),            // 41: certkv.Tenant
+	(*wire.Span)(nil),              // 42: certkv.Span
+	(*wire.MapDelta)(nil),          // 43: certkv.MapDelta
+	(wire.NodeState)(0),            // 44: certkv.NodeState
+	(*wire.HistoryPoint)(nil),      // 45: certkv.HistoryPoint
+	(*wire.Route)(nil),             // 46: certkv.Route
+	(wire.TenantState)(0),          // 47: certkv.TenantState
+	(*wire.ProcessStart)(nil),      // 48: certkv.ProcessStart
+	(*wire.RequestCounts)(nil),     // 49: certkv.RequestCounts
 }
 var file_internal_control_root_state_proto_depIdxs = []int32{
-	32, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
-	33, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
-	34, // 2: certkv.root.Header.history:type_name -> certkv.History
-	4,  // 3: certkv.root.Entry.commands:type_name -> certkv.root.Command
-	7,  // 4: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
-	35, // 5: certkv.root.Command.register_node:type_name -> certkv.Node
-	8,  // 6: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
-	9,  // 7: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
-	10, // 8: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
-	11, // 9: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
-	36, // 10: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
-	14, // 11: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
-	15, // 12: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
-	17, // 13: certkv.root.Command.place_first:type_name -> certkv.root.Placement
-	17, // 14: certkv.root.Command.set_members:type_name -> certkv.root.Placement
-	18, // 15: certkv.root.Command.report_done:type_name -> certkv.root.ReportDone
-	19, // 16: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
-	20, // 17: certkv.root.Command.record_gaps:type_name -> certkv.root.RecordGaps
-	36, // 18: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
-	21, // 19: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
-	21, // 20: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
-	22, // 21: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
-	23, // 22: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
-	24, // 23: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
-	6,  // 24: certkv.root.Command.record_move:type_name -> certkv.root.RequestedMove
-	37, // 25: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
-	38, // 26: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
-	25, // 27: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
-	26, // 28: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
-	27, // 29: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
-	28, // 30: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
-	30, // 31: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
-	12, // 32: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
-	36, // 33: certkv.root.Command.confirm_history:type_name -> certkv.Empty
-	13, // 34: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
-	6,  // 35: certkv.root.RequestResult.move:type_name -> certkv.root.RequestedMove
-	39, // 36: certkv.root.RequestedMove.span:type_name -> certkv.Span
-	40, // 37: certkv.root.Initialize.map:type_name -> certkv.MapDelta
-	33, // 38: certkv.root.Initialize.admin_token:type_name -> certkv.Token
-	41, // 39: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
-	42, // 40: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
-	16, // 41: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
-	43, // 42: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
-	44, // 43: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
-	33, // 44: certkv.root.AddToken.token:type_name -> certkv.Token
-	45, // 45: certkv.root.ReportID.process_start:type_name -> certkv.ProcessStart
-	29, // 46: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
-	46, // 47: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
-	46, // 48: certkv.root.RecentTotals.totals:type_name -> certkv.RequestCounts
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	35, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
+	36, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
+	37, // 2: certkv.root.Header.history:type_name -> certkv.History
+	1,  // 3: certkv.root.Header.gateways:type_name -> certkv.root.GatewayProgress
+	2,  // 4: certkv.root.Header.recent_pass:type_name -> certkv.root.RecentPass
+	6,  // 5: certkv.root.Entry.commands:type_name -> certkv.root.Command
+	9,  // 6: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
+	38, // 7: certkv.root.Command.register_node:type_name -> certkv.Node
+	10, // 8: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
+	11, // 9: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
+	12, // 10: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
+	13, // 11: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
+	39, // 12: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
+	16, // 13: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
+	17, // 14: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
+	19, // 15: certkv.root.Command.place_first:type_name -> certkv.root.Placement
+	19, // 16: certkv.root.Command.set_members:type_name -> certkv.root.Placement
+	20, // 17: certkv.root.Command.report_done:type_name -> certkv.root.ReportDone
+	21, // 18: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
+	22, // 19: certkv.root.Command.record_gaps:type_name -> certkv.root.RecordGaps
+	23, // 20: certkv.root.Command.update_gateways:type_name -> certkv.root.UpdateGateways
+	39, // 21: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
+	24, // 22: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
+	24, // 23: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
+	25, // 24: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
+	26, // 25: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
+	27, // 26: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
+	8,  // 27: certkv.root.Command.record_move:type_name -> certkv.root.RequestedMove
+	40, // 28: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
+	41, // 29: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
+	28, // 30: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
+	29, // 31: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
+	30, // 32: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
+	31, // 33: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
+	33, // 34: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
+	14, // 35: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
+	39, // 36: certkv.root.Command.confirm_history:type_name -> certkv.Empty
+	15, // 37: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
+	8,  // 38: certkv.root.RequestResult.move:type_name -> certkv.root.RequestedMove
+	42, // 39: certkv.root.RequestedMove.span:type_name -> certkv.Span
+	43, // 40: certkv.root.Initialize.map:type_name -> certkv.MapDelta
+	36, // 41: certkv.root.Initialize.admin_token:type_name -> certkv.Token
+	44, // 42: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
+	45, // 43: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
+	18, // 44: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
+	1,  // 45: certkv.root.UpdateGateways.reports:type_name -> certkv.root.GatewayProgress
+	46, // 46: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
+	47, // 47: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
+	36, // 48: certkv.root.AddToken.token:type_name -> certkv.Token
+	48, // 49: certkv.root.ReportID.process_start:type_name -> certkv.ProcessStart
+	32, // 50: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
+	49, // 51: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
+	49, // 52: certkv.root.RecentTotals.totals:type_name -> certkv.RequestCounts
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_root_state_proto_init() }
@@ -3032,7 +3302,7 @@ func file_internal_control_root_state_proto_init() {
 	if File_internal_control_root_state_proto != nil {
 		return
 	}
-	file_internal_control_root_state_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_control_root_state_proto_msgTypes[6].OneofWrappers = []any{
 		(*Command_Initialize)(nil),
 		(*Command_RegisterNode)(nil),
 		(*Command_SetNodeState)(nil),
@@ -3047,6 +3317,7 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_ReportDone)(nil),
 		(*Command_MarkDamaged)(nil),
 		(*Command_RecordGaps)(nil),
+		(*Command_UpdateGateways)(nil),
 		(*Command_DoublePlacementGroups)(nil),
 		(*Command_AddGroup)(nil),
 		(*Command_SetVoters)(nil),
@@ -3067,16 +3338,16 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_RaiseGeneration)(nil),
 		(*Command_SupersedeEpoch)(nil),
 	}
-	file_internal_control_root_state_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_control_root_state_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_control_root_state_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_control_root_state_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_control_root_state_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_control_root_state_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_root_state_proto_rawDesc), len(file_internal_control_root_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -115,6 +115,8 @@ func (t *transaction) applyCommand(command *Command) error {
 		t.markDamaged(kind.MarkDamaged.Prefixes)
 	case *Command_RecordGaps:
 		t.recordGaps(kind.RecordGaps)
+	case *Command_UpdateGateways:
+		t.updateGateways(kind.UpdateGateways)
 	case *Command_DoublePlacementGroups:
 		return t.doublePlacementGroups()
 	case *Command_AddGroup:

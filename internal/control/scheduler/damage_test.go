@@ -36,7 +36,7 @@ func TestFailedWriteOutlastsASecondFault(t *testing.T) {
 	}
 }
 
-func TestGatewayThatEndsWithoutAFinalHeartbeatDegradesEveryGroup(t *testing.T) {
+func TestGatewayThatEndsWithoutASettledFloorOrAFinalHeartbeatDegradesEveryGroup(t *testing.T) {
 	s := newSimulation(t, smallShape)
 	gateway := s.addGateway(200)
 	s.scheduler.HandleHeartbeat(s.state, gateway.record.Id, &wire.HeartbeatRequest{Incarnation: gateway.record.Incarnation, IsFinal: true}, s.now)

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -9,6 +10,7 @@ import (
 )
 
 // A gateway process that ends without a final heartbeat may have abandoned a third write in any placement group.
+// If it has registered, a recent pass closes those gaps from feature level 3 on. Otherwise a full pass does.
 
 const (
 	// An unregistered gateway process counts as ended once it has stored nothing for this long.
@@ -32,11 +34,12 @@ func (s *Scheduler) PlanRegistration(state *root.State, record *wire.Node, now t
 	if record.Role != wire.Role_ROLE_GATEWAY || isRefused { // Repeated refusals must start no passes.
 		return []*root.Command{register}
 	}
-	if node != nil && node.Incarnation != record.Incarnation && node.Incarnation != node.finishedIncarnation {
+	hasCrashed := node != nil && node.Incarnation != record.Incarnation && node.Incarnation != node.finishedIncarnation
+	if hasCrashed && !s.state.HasRecentPasses() {
 		s.observeGaps(nil, root.NewClusterWideGaps(), now)
 	}
 	s.resolveUnregisteredWriters(record, now)
-	return append(s.planGaps(), register)
+	return append(slices.Concat(s.planGaps(), s.planGateways()), register)
 }
 
 // resolveUnregisteredWriters forgets those that have registered, and records the gaps of those that are idle or
@@ -57,6 +60,10 @@ func (s *Scheduler) resolveUnregisteredWriters(successor *wire.Node, now time.Ti
 func (s *Scheduler) observeGatewayProcesses(reporter *observedNode, request *wire.HeartbeatRequest, now time.Time) {
 	if request.IsFinal {
 		reporter.finishedIncarnation = request.Incarnation
+	}
+	// Until a heartbeat has this term's nonce, the gateway may hold failed writes that only an earlier leader knew.
+	if !reporter.reportClock.completeUntil.IsZero() {
+		reporter.settledFloor = max(reporter.settledFloor, request.SettledFloor)
 	}
 	// This term cannot tell when these last wrote, so they count as idle unless it has a report of its own.
 	for incarnation, nodeID := range request.RepeatedWriters {

@@ -32,6 +32,8 @@ type observedNode struct {
 	reportClock reportClock
 	// finishedIncarnation is that of a gateway's last final heartbeat.
 	finishedIncarnation uint64
+	// settledFloor is the highest that a gateway's current incarnation has reported, together with all its gaps.
+	settledFloor uint64
 	// inventoryPoint is that of the current incarnation's last heartbeat.
 	inventoryPoint *wire.HistoryPoint
 
@@ -115,7 +117,7 @@ func (s *Scheduler) observeRecord(node *observedNode, record *wire.Node, now tim
 		}
 		node.lastHeardAt, node.wasHeard = now, true
 		node.storage, node.rateBase, node.control, node.problems = nil, nil, nil, nil
-		node.exclusion, node.inventoryPoint, node.reportClock = exclusion{}, nil, reportClock{}
+		node.exclusion, node.inventoryPoint, node.reportClock, node.settledFloor = exclusion{}, nil, reportClock{}, 0
 		clear(node.completedFloors)
 	}
 	if node.isUp() && (hasRestarted && previous.Incarnation != 0 || previous.State != record.State) {
@@ -154,9 +156,10 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	s.needsScan = s.needsScan || wasFull != node.isFull()
 	node.measureRepairRate(now)
 	s.observeGaps(node, getReportedGaps(node, request), now)
+	nonce := node.dateReport(request, now)
 	s.observeGatewayProcesses(node, request, now)
 	response := &wire.HeartbeatResponse{
-		Nonce: node.dateReport(request, now), TermId: uint64(s.startedAt.UnixNano()), IsDamageUncommitted: s.lastGapClockMs >= s.gapsCommittedClockMs,
+		Nonce: nonce, TermId: uint64(s.startedAt.UnixNano()), IsDamageUncommitted: s.lastGapClockMs >= s.gapsCommittedClockMs,
 	}
 	// An unregistered writer is only in this term's memory until it has registered or ended.
 	response.IsDamageUncommitted = response.IsDamageUncommitted || node.isStorage() && len(s.unregisteredWriters) > 0

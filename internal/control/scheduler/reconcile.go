@@ -17,6 +17,8 @@ type passResult struct {
 	done     uint64
 	// requested is the floor that a removal waits for, and lossEpoch follows the node's last known loss of a copy.
 	requested, lossEpoch uint64
+	// recentFenceEpoch identifies the last recent pass that the node has finished.
+	recentFenceEpoch uint64
 }
 
 func (s *Scheduler) observeReport(node *observedNode, report *wire.ReconcileReport) {
@@ -24,6 +26,10 @@ func (s *Scheduler) observeReport(node *observedNode, report *wire.ReconcileRepo
 	for index := first; index < end; index++ {
 		slot := slices.Index(s.state.Map.PlacementGroups[index].Members, node.Id)
 		if slot < 0 || !report.IsComplete && report.MissingCount == 0 {
+			continue
+		}
+		if report.RecentFloor != 0 {
+			s.observeRecentReport(node, index, report)
 			continue
 		}
 		s.needsScan = true
@@ -65,10 +71,15 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 		required := max(s.state.GetRequiredFloor(member.index, member.slot), node.completedFloors[member.index].requested)
 		done := s.getDoneFloor(member)
 		floor := max(required, node.auditFloor, s.passFloor)
+		order := &wire.ReconcileOrder{Prefix: s.state.Map.PlacementGroups[member.index].Prefix, MinEpochFloor: floor}
+		if open := s.state.Header.RecentPass; done >= required && s.owesRecentPass(member) {
+			order.MinEpochFloor, order.RecentFloor, order.IsShared = open.FenceEpoch, open.StartFloor, true
+			ranked = append(ranked, rankedOrder{order, math.MaxInt - 1})
+			continue
+		}
 		if done >= floor {
 			continue
 		}
-		order := &wire.ReconcileOrder{Prefix: s.state.Map.PlacementGroups[member.index].Prefix, MinEpochFloor: floor}
 		rank := math.MaxInt
 		order.IsRepair = done < s.state.GetLastLossEpoch(member.index, member.slot)
 		order.IsShared = done < max(required, s.passFloor)

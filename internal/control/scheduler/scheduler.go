@@ -97,7 +97,7 @@ func (s *Scheduler) Plan(state *root.State, now time.Time) []*root.Command {
 	elapsed := now.Sub(s.lastPlanAt)
 	s.lastPlanAt = now
 	s.scheduleAudits(elapsed, now)
-	commands := slices.Concat(s.planGaps(), s.planNodeStates(elapsed, now), s.planHistory())
+	commands := slices.Concat(s.planGaps(), s.planGateways(), s.planNodeStates(elapsed, now), s.planHistory())
 	if s.state.Map.CheckHistory() != nil {
 		return commands
 	}

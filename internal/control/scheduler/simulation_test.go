@@ -37,6 +37,7 @@ type simulation struct {
 	logBytes         int
 	movedCopyCount   int
 	passCounts       map[uint32]int // by prefix
+	recentFloors     []uint64       // of each recent pass
 }
 
 type simulatedNode struct {
@@ -50,7 +51,9 @@ type simulatedNode struct {
 	damagedPrefix  []uint32
 	damagedNodeIDs []uint32
 	nonce          uint64
-	storeCounts    []*wire.StoreCounts
+	// getSettledFloor, unless nil, fills a gateway's heartbeats.
+	getSettledFloor func() uint64
+	storeCounts     []*wire.StoreCounts
 
 	refusedReplicaIDs map[uint32]uint64
 }
@@ -162,8 +165,16 @@ func (s *simulation) updateNode(node *simulatedNode, update *root.UpdateNodes) {
 func (s *simulation) sendHeartbeat(node *simulatedNode) {
 	request := &wire.HeartbeatRequest{Incarnation: node.record.Incarnation, Storage: node.stats.CloneVT(), DamagedPrefixes: node.damagedPrefix}
 	request.StoreCounts, request.DamagedNodeIds, request.Nonce = node.storeCounts, node.damagedNodeIDs, node.nonce
+	if node.getSettledFloor != nil {
+		request.SettledFloor = node.getSettledFloor()
+	}
 	for _, order := range node.orders {
 		if floor := s.state.Map.EpochFloor; order.MinEpochFloor <= floor && !node.isStalled {
+			if order.RecentFloor != 0 {
+				request.Reports = append(request.Reports, &wire.ReconcileReport{Prefix: order.Prefix, EpochFloor: floor, IsComplete: true, RecentFloor: order.RecentFloor})
+				s.recentFloors = append(s.recentFloors, order.RecentFloor)
+				continue
+			}
 			request.Reports = append(request.Reports, &wire.ReconcileReport{
 				Prefix: order.Prefix, EpochFloor: floor, IsComplete: true, MissingCount: node.missingCount, MissingStorageIds: make([]byte, 32*node.missingCount),
 			})

@@ -82,7 +82,7 @@ func (s *Scheduler) countPlacementGroups(counts *admin.PlacementGroups) map[uint
 	previousCounts := map[uint32]int{}
 	counts.Total = len(s.state.Progress)
 	for index, group := range s.state.Map.PlacementGroups {
-		if s.state.IsDegraded(index) || s.isDamaged(index) {
+		if s.state.IsDegraded(index) || s.isDamaged(index) || s.lacksRecentPass(index) {
 			counts.Degraded++
 		}
 		if len(group.PreviousMembers) > 0 {

@@ -14,13 +14,21 @@ import (
 type failedWrite struct{ prefix, nodeID uint32 }
 
 // damageSet holds the writes to members that are unanswered, and those that failed until the root group has
-// recorded them. If the process ends without a final heartbeat, every placement group is reconciled.
+// recorded them. If the process ends without a final heartbeat, the members check the puts since its last settled floor.
 type damageSet struct {
 	mutex sync.Mutex
 	// sequences has the sequence number of each latest failure.
 	sequences    map[failedWrite]uint64
 	lastSequence uint64
-	startTimes   map[*wire.StoreBodiesRequest]time.Time
+	starts       map[*wire.StoreBodiesRequest]requestStart
+	// epochFloor is that of the map at the last report.
+	epochFloor uint64
+}
+
+// requestStart precedes the commands of the request's puts, so index groups apply them under epochFloor or a later one.
+type requestStart struct {
+	time       time.Time
+	epochFloor uint64
 }
 
 func (d *damageSet) add(prefix, nodeID uint32) {
@@ -36,17 +44,17 @@ func (d *damageSet) add(prefix, nodeID uint32) {
 func (d *damageSet) startRequest(request *wire.StoreBodiesRequest) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.startTimes == nil {
-		d.startTimes = map[*wire.StoreBodiesRequest]time.Time{}
+	if d.starts == nil {
+		d.starts = map[*wire.StoreBodiesRequest]requestStart{}
 	}
-	d.startTimes[request] = time.Now()
+	d.starts[request] = requestStart{time.Now(), d.epochFloor}
 }
 
 // finishRequest must follow the calls of add for the request's failures.
 func (d *damageSet) finishRequest(request *wire.StoreBodiesRequest) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	delete(d.startTimes, request)
+	delete(d.starts, request)
 }
 
 // ReportDamage adds the failed and the unanswered writes to request, and returns a function that forgets the failed ones.
@@ -62,8 +70,11 @@ func (c *Client) ReportDamage(request *wire.HeartbeatRequest) (onDelivered func(
 		request.DamagedNodeIds = append(request.DamagedNodeIds, failure.nodeID)
 	}
 	now := time.Now()
-	for _, startTime := range d.startTimes {
-		request.PendingWriteAgeMs = max(request.PendingWriteAgeMs, uint32(now.Sub(startTime).Milliseconds())+1)
+	d.epochFloor = c.Maps.Get().EpochFloor
+	request.SettledFloor = d.epochFloor
+	for _, start := range d.starts {
+		request.PendingWriteAgeMs = max(request.PendingWriteAgeMs, uint32(now.Sub(start.time).Milliseconds())+1)
+		request.SettledFloor = min(request.SettledFloor, start.epochFloor)
 	}
 	reportedSequence := d.lastSequence
 	return func() {

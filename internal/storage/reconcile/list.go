@@ -3,7 +3,6 @@ package reconcile
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -32,7 +31,7 @@ const (
 )
 
 // listQuery has the floors of a wire.ListReferencesRequest.
-type listQuery struct{ epochFloor, minSharedFloor uint64 }
+type listQuery struct{ epochFloor, minSharedFloor, recentFloor uint64 }
 
 // referenceList holds the references of one placement group.
 type referenceList struct {
@@ -140,10 +139,7 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 			}
 			answer := groupAnswers[index]
 			selector.recordAnswer(groupIDs[groupIndex], answer.snapshot.NodeID)
-			list.references = slices.Grow(list.references, len(answer.encodedReferences)/encodedReferenceSize)
-			for encoded := range slices.Chunk(answer.encodedReferences, encodedReferenceSize) {
-				list.references = append(list.references, reference{body.StorageID(encoded), binary.BigEndian.Uint32(encoded[body.StorageIDSize:])})
-			}
+			list.references = appendReferences(list.references, answer.encodedReferences)
 			list.pass.recordAnswer(answer.snapshot.ListReferencesResponse, query)
 			if answer.snapshot.EpochFloor >= query.epochFloor {
 				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot)
@@ -193,7 +189,9 @@ func coversKeySpace(snapshots []ReplicaResponse) bool {
 func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []uint32, prefixes []body.Prefix, query listQuery, timeout time.Duration,
 ) (answers []groupAnswer) {
 	for len(prefixes) > 0 && len(nodeIDs) > 0 && r.groups.tryStartCall(groupID, r.config.Runtime.Now(), timeout) {
-		request := &wire.ListReferencesRequest{GroupId: groupID, FencedFloor: query.epochFloor, MinSharedFloor: query.minSharedFloor}
+		request := &wire.ListReferencesRequest{
+			GroupId: groupID, FencedFloor: query.epochFloor, MinSharedFloor: query.minSharedFloor, RecentFloor: query.recentFloor,
+		}
 		for _, prefix := range prefixes {
 			request.Prefixes = append(request.Prefixes, prefix.Encode())
 		}

@@ -32,20 +32,24 @@ type pass struct {
 	missing    []reference
 	// answeredSources were asked for all of missing, and supplied none of it.
 	answeredSources []uint32
+	// recentFloor is that of the order when the pass started. If it is not 0, isComplete covers only the puts since then.
+	recentFloor uint64
+	// needsFullPass is set by a recent pass that cannot succeed.
+	needsFullPass bool
 }
 
 func (p *pass) buildReport() *wire.ReconcileReport {
 	return &wire.ReconcileReport{
 		Prefix: p.order.prefix.Encode(), EpochFloor: p.epochFloor, IsComplete: p.isComplete,
 		MissingCount: uint32(len(p.missing)), MissingStorageIds: concatenateIDs(p.missing[:min(len(p.missing), maxReportedIDs)]),
-		AnsweredNodeIds: p.answeredSources,
+		AnsweredNodeIds: p.answeredSources, RecentFloor: p.recentFloor,
 	}
 }
 
 // runPasses lists, pulls and deletes for each pass, and returns the weight of the batch. epochFloor was
 // read before any list, and stays fixed.
 func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor uint64) (weight int64) {
-	query := listQuery{epochFloor, combineSharedFloors(passes)}
+	query := listQuery{epochFloor: epochFloor, minSharedFloor: combineSharedFloors(passes)}
 	if r.isAwaitedGroupFailing(ctx, passes, epochFloor) {
 		return 0
 	}

@@ -56,6 +56,9 @@ type order struct {
 	isReporting   bool   // done, but the root group has not received the report
 	// failedGroupID is an index group whose failure was all that kept the last pass from completing, or 0.
 	failedGroupID uint32
+	// recentFloor is that of the message, until a full pass has to replace the recent one.
+	recentFloor uint64
+	isRecent    bool
 }
 
 // Reconciler carries out the root group's orders. It is safe for concurrent use.
@@ -104,8 +107,12 @@ func (r *Reconciler) replaceOrders(received []*wire.ReconcileOrder) {
 			continue
 		}
 		next := previous[prefix]
-		if next == nil || next.minEpochFloor != message.MinEpochFloor || next.isCollection != message.IsCollection {
-			next = &order{prefix: prefix, minEpochFloor: message.MinEpochFloor, isCollection: message.IsCollection, receiveTime: now}
+		isRecent := message.RecentFloor != 0
+		if next == nil || next.minEpochFloor != message.MinEpochFloor || next.isCollection != message.IsCollection || next.isRecent != isRecent {
+			next = &order{
+				prefix: prefix, minEpochFloor: message.MinEpochFloor, isCollection: message.IsCollection, receiveTime: now,
+				recentFloor: message.RecentFloor, isRecent: isRecent,
+			}
 		}
 		next.isRepair, next.isShared = message.IsRepair, message.IsShared
 		if next.isReporting && r.outbox.findReport(message.Prefix) < 0 {
@@ -171,9 +178,12 @@ func (r *Reconciler) ClaimBatch() *Batch {
 	var passes []*pass
 	for _, candidate := range r.orders {
 		// A repair does not wait for the lists of audits, and an audit would keep a batch from sharing its scans.
-		if len(passes) == r.batchLength || len(passes) > 0 &&
-			(passes[0].order.isRepair && !candidate.isRepair || passes[0].order.isShared && !candidate.isShared) {
+		if len(passes) > 0 && (len(passes) == r.getBatchLength(passes[0]) ||
+			passes[0].order.isRepair && !candidate.isRepair || passes[0].order.isShared && !candidate.isShared) {
 			break
+		}
+		if len(passes) > 0 && passes[0].recentFloor != candidate.recentFloor {
+			continue
 		}
 		// An order for another prefix length waits for the next map or is replaced by the next heartbeat.
 		if candidate.prefix.Length == current.PrefixLength && r.hasOrderedRole(current, candidate) &&
@@ -181,6 +191,7 @@ func (r *Reconciler) ClaimBatch() *Batch {
 			passes = append(passes, &pass{
 				order: candidate, failureCount: candidate.failureCount, epochFloor: current.EpochFloor,
 				minSharedFloor: r.getMinSharedFloor(candidate, current), failedGroupID: candidate.getAwaitedGroup(),
+				recentFloor: candidate.recentFloor,
 			})
 		}
 	}
@@ -193,11 +204,14 @@ func (r *Reconciler) ClaimBatch() *Batch {
 // Run reconciles the batch's placement groups, and queues their reports for the next heartbeat.
 func (b *Batch) Run(ctx context.Context) {
 	r := b.reconciler
-	weight := r.runPasses(ctx, b.passes, b.epochFloor)
+	if b.passes[0].recentFloor != 0 {
+		r.runRecentPasses(ctx, b.passes, b.epochFloor)
+	} else {
+		r.adaptBatchLength(b.passes, r.runPasses(ctx, b.passes, b.epochFloor))
+	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.adaptBatchLength(b.passes, weight)
 	for _, finished := range b.passes {
 		r.releaseClaim(finished.order.prefix)
 		r.listed.raiseFloor(finished.order.prefix, finished.listedFloor)
@@ -207,9 +221,18 @@ func (b *Batch) Run(ctx context.Context) {
 	}
 }
 
+func (r *Reconciler) getBatchLength(first *pass) int {
+	if first.recentFloor != 0 {
+		return maxBatchLength
+	}
+	return r.batchLength
+}
+
 // adaptBatchLength never lengthens batches after an incomplete pass. Its weight lacks the lists that failed,
 // and a batch holds all of its references in memory.
 func (r *Reconciler) adaptBatchLength(passes []*pass, weight int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	limit := maxBatchLength
 	if slices.ContainsFunc(passes, func(finished *pass) bool { return !finished.isComplete }) {
 		limit = r.batchLength
@@ -248,6 +271,10 @@ func (r *Reconciler) releaseClaim(prefix body.Prefix) {
 
 func (r *Reconciler) recordPass(finished *pass) {
 	progress := finished.order
+	if finished.needsFullPass {
+		progress.recentFloor = 0
+		return
+	}
 	// A report of a collection would claim every body, for a node that may be a member again by then.
 	if progress.isCollection {
 		progress.isCollected = finished.isComplete

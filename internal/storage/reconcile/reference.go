@@ -2,6 +2,8 @@ package reconcile
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 )
@@ -10,6 +12,15 @@ import (
 type reference struct {
 	id   body.StorageID
 	size uint32
+}
+
+// appendReferences decodes one list of a wire.ListReferencesResponse.
+func appendReferences(references []reference, list []byte) []reference {
+	references = slices.Grow(references, len(list)/encodedReferenceSize)
+	for encoded := range slices.Chunk(list, encodedReferenceSize) {
+		references = append(references, reference{body.StorageID(encoded), binary.BigEndian.Uint32(encoded[body.StorageIDSize:])})
+	}
+	return references
 }
 
 func compareIDs(a, b *body.StorageID) int { return bytes.Compare(a[:], b[:]) }

@@ -53,6 +53,7 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	}
 	m.results.writeRecords(batch, logged.Index)
 	m.results.removeExpired(batch, m.next.GetElapsedMs())
+	m.next.recent.removeExpired(m.next.GetElapsedMs())
 	m.writeJournalRecord()
 	if m.next.Ownership != previousOwnership {
 		m.next.Changes.AddOwnershipChange(logged.Index, previousSpans, m.next.GetOwnedSpans())

@@ -199,7 +199,11 @@ func (m *Machine) mutateKeys(c *command) Outcome {
 	}
 	for index := range m.plan {
 		planned := &m.plan[index]
-		m.replaceHead(planned.Key, planned.previous, m.buildHead(c, planned, outcome.Version))
+		head := m.buildHead(c, planned, outcome.Version)
+		m.replaceHead(planned.Key, planned.previous, head)
+		if planned.GetPut() != nil {
+			m.next.recent.addPut(store.ParseHeadSummary(head).GetBodyRef(), m.next.EpochFloor, m.next.GetElapsedMs())
+		}
 	}
 	return outcome
 }

@@ -54,6 +54,7 @@ type Summary struct {
 	rescanIndex uint64
 	// Changes starts empty at each Restore.
 	Changes changelog.Log
+	recent  recentCommits
 }
 
 // GetElapsedMs returns the time of deadlines and retention. Format 1 used group time for them, so elapsed time
@@ -157,6 +158,7 @@ func (m *Machine) Restore(database *consensus.Store) error {
 		return fmt.Errorf("restore index state: %w", err)
 	}
 	m.next.restoredIndex, m.next.Changes = m.next.AppliedIndex, changelog.New(m.next.AppliedIndex)
+	m.next.recent = newRecentCommits(&m.next)
 	m.commitMutex.Lock()
 	defer m.commitMutex.Unlock()
 	m.FlushedIndex.Store(0)
