@@ -32,6 +32,7 @@ type Host struct {
 	writer        logWriter
 	formatVersion atomic.Int64               // of the directory's marker
 	running       atomic.Pointer[[]*Replica] // ordered by group; replaced under mutex
+	readGates     sync.Map                   // by group id
 
 	tickTask, logTask, checkpointTask, probeTask Task
 

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane/certkv/internal/platform/budget"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
@@ -42,6 +43,8 @@ type Options struct {
 	// UrgentThrottle replaces it while a group refuses requests until its scrub ends. Default: none.
 	UrgentThrottle *pace.Throttle
 	Budget         *budget.Budget
+	// Loop runs the jobs of GetReadGate. Default: none.
+	Loop *eventloop.Loop
 
 	// TickInterval is the heartbeat interval (default 100 ms). An election starts after 5 ticks.
 	TickInterval       time.Duration

@@ -6,19 +6,24 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // tableReadMonitor reports every failed read of a table. Pebble reports only invalid contents as corruption, and
-// returns a short read or EIO to the one reader that met it.
+// returns a short read or EIO to the one reader that met it. Each access to the disk is also a wait of gate.
 type tableReadMonitor struct {
 	vfs.FS
 	reportDamage func(path string, err error)
 	sizes        tableSizes
+	gate         *eventloop.WaitGate
 }
 
 func (m *tableReadMonitor) Unwrap() vfs.FS { return m.FS }
 
 func (m *tableReadMonitor) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	m.gate.BeginWait()
+	defer m.gate.EndWait()
 	file, err := m.FS.Open(path, options...)
 	if !strings.HasSuffix(path, tableSuffix) {
 		return file, err
@@ -52,7 +57,15 @@ type monitoredTable struct {
 	path    string
 }
 
+func (t *monitoredTable) Prefetch(offset, length int64) error {
+	t.monitor.gate.BeginWait()
+	defer t.monitor.gate.EndWait()
+	return t.File.Prefetch(offset, length)
+}
+
 func (t *monitoredTable) ReadAt(data []byte, offset int64) (int, error) {
+	t.monitor.gate.BeginWait()
+	defer t.monitor.gate.EndWait()
 	count, err := t.File.ReadAt(data, offset)
 	if count < len(data) {
 		t.monitor.reportError(t.path, err)

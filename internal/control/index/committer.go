@@ -24,6 +24,8 @@ const (
 	commitRequestWeight = 3
 	// An entry of fullWriteCount writes gains little from more, and does not wait.
 	fullWriteCount = 256
+	// maxLoopWriteCount is the most new writes that one job of the event loop proposes, at about 5 µs each.
+	maxLoopWriteCount = 64
 
 	// A request with an epoch beyond the leader's map waits this long for the map.
 	mapTimeout      = 200 * time.Millisecond
@@ -70,19 +72,42 @@ func (c *committer) enqueue(pending *pendingCommit) {
 		pending.done(nil, err)
 		return
 	}
-	defer c.mutex.Unlock()
+	isDue := c.addLocked(pending)
+	c.mutex.Unlock()
+	if isDue {
+		c.group.readGate.Post(c.proposeOnLoop, c.scheduleTask)
+	}
+}
+
+// addLocked reports whether the queue is due now. Otherwise it has scheduled the task.
+func (c *committer) addLocked(pending *pendingCommit) (isDue bool) {
 	c.queue = append(c.queue, pending)
 	c.pendingBytes += pending.byteCount
 	c.newWriteCount += len(pending.commands)
 	c.pacing.CountRequests(commitRequestWeight)
 	now := c.runtime.Now()
 	isPaced := c.pacing.Update(now)
-	if isForRead := len(pending.commands) == 0; isForRead || !isPaced || c.newWriteCount >= fullWriteCount {
-		c.task.Schedule(0)
-	} else if !c.isScheduled {
+	isForRead := len(pending.commands) == 0
+	isDue = isForRead || !isPaced || c.newWriteCount >= fullWriteCount
+	if !isDue && !c.isScheduled {
 		c.task.Schedule(pace.GetEntryTime(now).Sub(now))
 	}
 	c.isScheduled = true
+	return isDue
+}
+
+func (c *committer) scheduleTask() { c.task.Schedule(0) }
+
+// proposeOnLoop leaves a long queue to the task, because the loop must not delay lookups.
+func (c *committer) proposeOnLoop() {
+	c.mutex.Lock()
+	isShort := c.newWriteCount <= maxLoopWriteCount
+	c.mutex.Unlock()
+	if isShort {
+		c.proposeQueued()
+	} else {
+		c.scheduleTask()
+	}
 }
 
 // proposeQueued builds the last entry itself and hands the others to workers, because reading the

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // replica is the part of consensus.Replica that a group uses.
@@ -40,6 +41,7 @@ type group struct {
 	load       loadSampler
 	sample     keySample
 	ledger     *witness.Ledger
+	readGate   *eventloop.WaitGate // nil without an event loop
 }
 
 func newGroup(service *Service, id uint32) *group {

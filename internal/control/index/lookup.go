@@ -10,6 +10,10 @@ import (
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
+// maxLoopReadCount is the most heads that one job of the event loop reads from the database, at about 6 µs each. A worker
+// would cost a thread wakeup, which is worth about 15 of them.
+const maxLoopReadCount = 32
+
 // Lookup serves wire.Lookup. If the caller confirms the term and all keys are cached, it replies
 // before it returns.
 func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
@@ -105,7 +109,7 @@ func (l *lookup) readDatabase(indexes []int) {
 	service, machine := l.group.service, l.group.machine
 	service.metrics.lookupMisses.Add(float64(len(indexes)))
 	startedAt := service.options.Runtime.Now()
-	service.lookupWorkers.submit(job{fail: l.fail, run: func() {
+	load := func() {
 		read, err := machine.LoadHeads(l.keys, l.response.Heads, indexes)
 		if err != nil {
 			l.fail(err)
@@ -117,7 +121,13 @@ func (l *lookup) readDatabase(indexes []int) {
 			l.resolveKey(&read, index)
 		}
 		l.finish()
-	}})
+	}
+	submit := func() { service.lookupWorkers.submit(job{run: load, fail: l.fail}) }
+	if len(indexes) > maxLoopReadCount {
+		submit()
+		return
+	}
+	l.group.readGate.Post(load, submit)
 }
 
 // resolveKey turns the stored head at index into the answer.

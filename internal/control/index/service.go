@@ -163,6 +163,7 @@ func handle[Q, R any, PQ requestMessage[Q], PR rpc.Message[R]](server *rpc.Serve
 // StartReplica starts the host's replica of an index group. It sets the options that describe the machine.
 func (s *Service) StartReplica(options consensus.ReplicaOptions) (*consensus.Replica, error) {
 	started := newGroup(s, options.GroupID)
+	started.readGate = s.options.Host.GetReadGate(options.GroupID)
 	notifyCaller := options.OnStatusChange
 	options.Machine, options.IsBatchUnindexed = started.machine, true
 	options.Derived = started.machine

@@ -49,13 +49,8 @@ func (r *readRound) start() {
 			c.sendWithBarrier(batch)
 		}
 	}
-	r.pendingTermCount, r.askedIDs = len(confirmers), slices.Clone(confirmers)
+	r.pendingTermCount, r.askedIDs = len(confirmers), slices.Clip(confirmers)
 	for _, batch := range confirmable {
-		// Consecutive calls to a node share a packet.
-		if position := slices.Index(confirmers, batch.leader.NodeID); position >= 0 {
-			confirmers = slices.Delete(confirmers, position, position+1)
-			c.requestTerms(clusterMap, batch.leader.NodeID, r.addTerms)
-		}
 		batch.request.CallerConfirmsTerm = true
 		startLeaderCall(c.leaders, batch.groupID, batch.leader, wire.Lookup, &batch.request, batch.deadline, func(response *wire.LookupResponse, err error) {
 			if err != nil || len(response.Voters) == 0 {
@@ -65,6 +60,7 @@ func (r *readRound) start() {
 			r.update(func() { r.unconfirmed = append(r.unconfirmed, answeredBatch{batch, response}) })
 		})
 	}
+	// A node's terms follow its lookups, so that they share a packet in both directions.
 	for _, nodeID := range confirmers {
 		c.requestTerms(clusterMap, nodeID, r.addTerms)
 	}
