@@ -49,6 +49,7 @@ func (r *Replica) startNode(recovered protocol.Recovered) {
 		PreferredSuccessors: r.preferredSuccessors,
 		RetainedLogBytes:    r.host.options.RetainedLogBytes, Logger: r.logger, Output: (*replicaOutput)(r),
 		Random: newRandom(), TermRandom: &r.termRandom, UsesChecksums: r.host.hasFeatureLevel3,
+		HasUnreadableStore: func(nodeID uint32) bool { return r.scrub.digests.hasUnreadableStore(nodeID) },
 	}, recovered)
 	if err != nil {
 		panic(err) // The library fails only on an invalid configuration, which is constant.

@@ -266,3 +266,15 @@ func TestSlownessThatFollowsTheLeaderCausesFewHandovers(t *testing.T) {
 	require.LessOrEqual(t, c.countLeaderChanges(30*time.Second), 2)
 	require.LessOrEqual(t, c.countLeaderChanges(2*time.Minute), 8)
 }
+
+func TestSlowLeaderDoesNotHandOverToAnUnreadableStore(t *testing.T) {
+	c := newUnevenCluster(t, 3)
+	for _, nodeID := range c.listRunning() { // Without an intact store, none is replaced.
+		flipBit(t, c.nodes[nodeID].disk, c.compactStore(nodeID), 10)
+	}
+	c.runScrub()
+	delaySyncs(40 * time.Millisecond)(c)
+	require.Zero(t, c.countLeaderChanges(10*time.Second))
+	require.Equal(t, []uint32{c.leader}, c.listSlowNodes())
+	require.True(t, c.getReplica(c.listOthers(c.leader)[0]).GetDamage().IsUnreadable)
+}

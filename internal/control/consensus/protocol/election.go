@@ -231,7 +231,9 @@ func (n *Node) ListFitSuccessors(isEligible func(PeerProgress) bool) []uint64 {
 
 // transferToBest selects the first successor, which receives entries promptly and has warm caches.
 func (n *Node) transferToBest(isEligible func(PeerProgress) bool) bool {
-	successors := n.ListFitSuccessors(isEligible)
+	successors := n.ListFitSuccessors(func(peer PeerProgress) bool {
+		return isEligible(peer) && !n.config.HasUnreadableStore(GetReplicaNodeID(peer.ReplicaID))
+	})
 	if len(successors) == 0 {
 		return false
 	}

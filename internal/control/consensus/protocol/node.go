@@ -33,6 +33,8 @@ type Config struct {
 	Output              Output
 	TermRandom          *rand.Rand  // must differ between starts: it selects the terms
 	UsesChecksums       func() bool // whether a leader adds checksums to its entries; must not block
+	// HasUnreadableStore reports a node to which a leader must not hand over. It must not block.
+	HasUnreadableStore func(nodeID uint32) bool
 }
 
 // Recovered is what a replica found on disk. Log contains Applied. The zero value is an empty replica.
