@@ -15,7 +15,7 @@ import (
 
 const (
 	// A leader forwards at most this many keys per maintenanceInterval, which bounds the standby's work.
-	maxStandbyKeyCount   = 4096
+	maxStandbyKeyCount   = 1024
 	standbyJobKeyCount   = maxStandbyKeyCount / maxQueuedJobsPerThrottledWorker
 	standbySliceKeyCount = 32
 	// A part of the throttle's share spreads the keys over the interval.
