@@ -159,6 +159,10 @@ func (n *controlNode) buildCoreConfig(cacheBytes int64, scanThrottle *pace.Throt
 		Witness: witness.Options{
 			NodeID: n.Identity.NodeID, Incarnation: n.Incarnation, Maps: n.Maps, Client: n.Client, Problems: n.Router.Problems,
 			Runtime: pace.SystemRuntime{}, Go: func(task func()) { go task() }, DrawIndex: rand.IntN,
+			StartTimer: func(delay time.Duration, run func()) func() {
+				timer := time.AfterFunc(delay, run)
+				return func() { timer.Stop() }
+			},
 			FetchMap: func(ctx context.Context, nodeID uint32) (*wire.WatchMapResponse, error) {
 				return n.Router.FetchMap(ctx, n.Maps.Get().GetTarget(nodeID), 0)
 			},

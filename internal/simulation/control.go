@@ -115,6 +115,10 @@ func (c *controlProcess) buildCoreConfig() control.CoreConfig {
 		Witness: witness.Options{
 			NodeID: c.node.id, Incarnation: c.incarnation, Maps: c.maps, Client: rpc.NewClientWithTransport(c), Problems: &problem.Set{},
 			Runtime: c.process, Go: c.startCoroutine, DrawIndex: c.random.IntN,
+			StartTimer: func(delay time.Duration, run func()) func() {
+				c.schedule(delay, run)
+				return func() {}
+			},
 			FetchMap: func(_ context.Context, nodeID uint32) (*wire.WatchMapResponse, error) { return c.fetchMap(nodeID, 0) },
 		},
 		Index: index.Options{

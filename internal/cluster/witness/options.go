@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/problem"
@@ -22,6 +23,8 @@ type Options struct {
 	Runtime pace.Runtime
 	// Go runs a task that may block, without waiting for it.
 	Go func(task func())
+	// StartTimer calls run, which does not block, after delay and never before it returns. stop may come too late.
+	StartTimer func(delay time.Duration, run func()) (stop func())
 	// DrawIndex returns a random index below count.
 	DrawIndex func(count int) int
 	// FetchMap updates Maps from a control node.

@@ -20,6 +20,7 @@ const (
 type Recorder struct {
 	options        Options
 	failingNodeIDs sync.Map // the witnesses whose last wire.RecordCommits failed
+	spares         sync.Map // a spareWitness by group id
 }
 
 // NewRecorder returns a recorder that expects every witness to answer.
@@ -32,31 +33,29 @@ type quorumWait struct {
 	done                     func()
 }
 
-func (r *Recorder) startQuorumWait(resultCount int, done func()) *quorumWait {
-	// A result arrives on the event loop, which done must not block.
-	wait := &quorumWait{pendingCount: resultCount, done: func() { r.options.Go(done) }}
+func startQuorumWait(resultCount int, done func()) *quorumWait {
 	if resultCount == 0 {
-		wait.done()
+		done()
 	}
-	return wait
+	return &quorumWait{pendingCount: resultCount, done: done}
 }
 
 func (w *quorumWait) addResult(err error) {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.savedCount == Quorum {
-		return
-	}
+	wasDone := w.savedCount >= Quorum
 	w.pendingCount--
 	if err == nil {
 		w.savedCount++
 	}
-	if w.savedCount == Quorum || w.pendingCount == 0 {
+	isDone := w.savedCount >= Quorum || w.pendingCount == 0
+	w.mutex.Unlock()
+	if isDone && !wasDone {
 		w.done()
 	}
 }
 
 // RecordCommit calls done once a quorum has saved position, or every witness has answered or is known to fail.
+// done must not block.
 func (r *Recorder) RecordCommit(groupID uint32, position *wire.CommitPosition, done func()) {
 	current := r.options.Maps.Get()
 	var awaitedIDs, failingIDs []uint32
@@ -67,15 +66,9 @@ func (r *Recorder) RecordCommit(groupID uint32, position *wire.CommitPosition, d
 			awaitedIDs = append(awaitedIDs, nodeID)
 		}
 	}
-	wait := r.startQuorumWait(len(awaitedIDs), done)
-	for _, nodeID := range awaitedIDs {
-		r.sendPosition(current.GetTarget(nodeID), groupID, position, nil, func(err error) {
-			if err != nil {
-				r.failingNodeIDs.Store(nodeID, true)
-			}
-			wait.addResult(err)
-		})
-	}
+	save := &positionSave{recorder: r, clusterMap: current, groupID: groupID, position: position, awaitedIDs: awaitedIDs}
+	save.wait = startQuorumWait(len(awaitedIDs), done)
+	save.start()
 	for _, nodeID := range failingIDs {
 		r.sendPosition(current.GetTarget(nodeID), groupID, position, nil, func(err error) {
 			if err == nil {
@@ -112,7 +105,7 @@ func (r *Recorder) sendPosition(target rpc.Target, groupID uint32, position, ver
 // witness has answered or timed out.
 func (r *Recorder) SaveEpoch(current *clustermap.Map, done func()) {
 	nodeIDs := listWritable(current, clustermap.RootGroupID)
-	wait := r.startQuorumWait(len(nodeIDs), done)
+	wait := startQuorumWait(len(nodeIDs), func() { r.options.Go(done) }) // A result arrives on the event loop.
 	for _, nodeID := range nodeIDs {
 		wire.SaveHistoryPoint.Start(r.options.Client, current.GetTarget(nodeID), &wire.MapEpoch{Epoch: current.Epoch}, nil, epochSaveTimeout,
 			func(_ *wire.Empty, err error) { wait.addResult(err) })

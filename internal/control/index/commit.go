@@ -2,7 +2,6 @@ package index
 
 import (
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/control/index/state"
 )
 
 // GetGroupTime serves wire.GetGroupTime.
@@ -31,22 +30,23 @@ func (s *Service) Execute(request *wire.ExecuteRequest, reply func(*wire.CommitR
 		reply(nil, err)
 		return
 	}
-	pending.done = func(outcomes []state.Outcome, err error) {
+	pending.done = func(result commitResult, err error) {
 		if err != nil {
 			reply(nil, err)
 			return
 		}
-		reply(g.buildCommitResponse(outcomes), nil)
+		reply(g.buildCommitResponse(result), nil)
 	}
 	g.committer.refuseExcessWrites(pending)
 	if len(pending.commands) == 0 {
-		pending.done(nil, nil)
+		pending.done(commitResult{}, nil)
 		return
 	}
 	g.committer.enqueue(pending)
 }
 
-func (g *group) buildCommitResponse(outcomes []state.Outcome) *wire.CommitResponse {
+func (g *group) buildCommitResponse(committed commitResult) *wire.CommitResponse {
+	outcomes := committed.outcomes
 	response := &wire.CommitResponse{Results: make([]*wire.WriteResult, len(outcomes)), MapEpoch: g.service.options.Maps.Get().Epoch}
 	clock, err := g.readClock()
 	if err != nil {
@@ -56,9 +56,7 @@ func (g *group) buildCommitResponse(outcomes []state.Outcome) *wire.CommitRespon
 	if clock.IsUncertain() && g.hasPendingDowntime() {
 		response.LatestTimeMs = clock.LatestMs
 	}
-	if len(outcomes) > 0 {
-		response.Position = g.getAppliedPosition()
-	}
+	response.Position = committed.position
 	results := make([]wire.WriteResult, len(outcomes))
 	for index, executed := range outcomes {
 		result := &results[index]

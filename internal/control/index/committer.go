@@ -1,15 +1,11 @@
 package index
 
 import (
-	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
-	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
-	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
-	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
@@ -58,7 +54,7 @@ func newCommitter(g *group) *committer {
 
 // advanceTime commits the current time, and lowers clock.NowMs to group time if the clocks went back meanwhile.
 func (c *committer) advanceTime(clock *clocks.Reading, done func(error)) {
-	c.enqueue(&pendingCommit{byteCount: requestOverhead, done: func(_ []state.Outcome, err error) {
+	c.enqueue(&pendingCommit{byteCount: requestOverhead, done: func(_ commitResult, err error) {
 		clock.NowMs = min(clock.NowMs, c.group.machine.GetSummary().TimeMs)
 		done(err)
 	}})
@@ -69,7 +65,7 @@ func (c *committer) enqueue(pending *pendingCommit) {
 	if c.isClosed || c.pendingBytes > maxPendingBytes {
 		err := rpc.Errorf(rpc.CodeUnavailable, "group %d accepts no commit: stopped=%t, pending_bytes=%d", c.group.id, c.isClosed, c.pendingBytes)
 		c.mutex.Unlock()
-		pending.done(nil, err)
+		pending.done(commitResult{}, err)
 		return
 	}
 	isDue := c.addLocked(pending)
@@ -122,7 +118,7 @@ func (c *committer) proposeQueued() {
 		if len(ready) == 0 {
 			batch.proposeEntry()
 		} else {
-			service.commitWorkers.submit(job{batch.proposeEntry, func(err error) { batch.finish(nil, err) }})
+			service.commitWorkers.submit(job{batch.proposeEntry, func(err error) { batch.finish(commitResult{}, err) }})
 		}
 	}
 }
@@ -153,73 +149,4 @@ func (c *committer) takeReady(mapEpoch uint64) []*pendingCommit {
 func (c *committer) stop() {
 	c.closeQueue(c.enqueue)
 	c.task.Stop()
-}
-
-// entryBatch is the requests that share one log entry.
-type entryBatch struct {
-	committer *committer
-	requests  []*pendingCommit
-	byteCount int
-}
-
-func (b *entryBatch) proposeEntry() {
-	g, count := b.committer.group, 0
-	startedAt := g.service.options.Runtime.Now()
-	for _, pending := range b.requests {
-		count += len(pending.commands)
-	}
-	commands, keys := make([]*pendingCommand, 0, count), make([][]byte, 0, count)
-	for _, pending := range b.requests {
-		commands = append(commands, pending.commands...)
-	}
-	for _, command := range commands {
-		keys = append(keys, command.GetFirstKey())
-	}
-	entry := g.buildCommandEntry(commands)
-	g.load.recordWrites(keys)
-	g.attachPreviousHeads(entry, keys, true)
-	g.service.metrics.writeEntries.Inc()
-	g.proposeCommands(entry, slices.ContainsFunc(commands, (*pendingCommand).hasTTL), func(result any, err error) {
-		if err != nil || count == 0 {
-			b.finish(result, err)
-			return
-		}
-		g.service.options.Budget.RecordWrite(g.service.options.Runtime.Now().Sub(startedAt))
-		g.recordCommit(func() { b.finish(result, nil) })
-	})
-	for _, command := range commands {
-		pendingCommands.Put(command)
-	}
-}
-
-// buildCommandEntry returns an entry in the form that the map's feature level permits.
-func (g *group) buildCommandEntry(commands []*pendingCommand) *wire.IndexEntry {
-	checker := certifier{groupID: g.id, clusterMap: g.service.options.Maps.Get(), verifier: g.service.options.Verifier}
-	logged := make([]*wire.LoggedCommand, len(commands))
-	for index, command := range commands {
-		logged[index] = checker.logCommand(command)
-	}
-	if checker.clusterMap.HasFeatureLevel(release.FeatureLevel3) {
-		return &wire.IndexEntry{Commands: logged}
-	}
-	entry := &wire.IndexEntry{Writes: make([]*wire.LoggedWrite, len(commands)), ReservesVersions: len(commands) > 0}
-	for index, command := range commands {
-		entry.Writes[index] = state.ConvertToLoggedWrite(&command.Command, logged[index])
-	}
-	return entry
-}
-
-func (b *entryBatch) finish(result any, err error) {
-	b.committer.mutex.Lock()
-	b.committer.pendingBytes -= b.byteCount
-	b.committer.mutex.Unlock()
-	outcomes, _ := result.([]state.Outcome)
-	for _, pending := range b.requests {
-		if err != nil {
-			pending.done(nil, err)
-			continue
-		}
-		pending.done(outcomes[:len(pending.commands)], nil)
-		outcomes = outcomes[len(pending.commands):]
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/corvane/certkv/internal/cluster/rpc"
-	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -67,37 +66,6 @@ func (g *group) checkLeadership() (*consensus.Status, error) {
 		return nil, rpc.NewNotLeaderError(g.id, status.LeaderNode)
 	}
 	return status, nil
-}
-
-// propose stamps entry with the time and appends it to the log.
-func (g *group) propose(entry *wire.IndexEntry, done func(result any, err error)) {
-	g.proposeCommands(entry, false, done)
-}
-
-// proposeCommands is propose for an entry that may have commands, and among them one with a TTL.
-func (g *group) proposeCommands(entry *wire.IndexEntry, hasTTL bool, done func(result any, err error)) {
-	if err := g.stampEntry(entry, hasTTL); err != nil && len(entry.Commands)+len(entry.Writes) > 0 {
-		done(nil, err)
-		return
-	}
-	if level := g.service.options.Maps.Get().GetEntryFeatureLevel(); level > g.machine.GetSummary().Ownership.FeatureLevel {
-		entry.FeatureLevel = level
-	}
-	g.replica.Propose(state.EncodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
-}
-
-// attachPreviousHeads reads the heads of the entry's keys once, so that the replicas need not read them
-// again. After a failure it attaches nothing, which is correct too. It may wait for I/O.
-func (g *group) attachPreviousHeads(entry *wire.IndexEntry, keys [][]byte, shouldFillCache bool) {
-	// A head that is newer than basis was modified after basis, so apply ignores it.
-	heads, basis, err := g.machine.ReadHeads(keys, shouldFillCache)
-	if err != nil {
-		return
-	}
-	for index, head := range heads {
-		heads[index] = head[:store.ParseHeadSummary(head).Length]
-	}
-	entry.BasisIndex, entry.PreviousHeads = basis.AppliedIndex, heads
 }
 
 // serveSnapshot answers a request from a snapshot that one of workers opens.

@@ -32,7 +32,13 @@ type pendingCommit struct {
 	mapDeadline time.Time
 	// throttleDeadline is set once the request has met an active moveThrottle.
 	throttleDeadline time.Time
-	done             func([]state.Outcome, error)
+	done             func(commitResult, error) // must not block
+}
+
+// commitResult has one outcome for each command of a pendingCommit.
+type commitResult struct {
+	outcomes []state.Outcome
+	position *wire.CommitPosition // at or after the commands' entry; nil if there is none
 }
 
 // pendingCommand is a decoded submission, with room for its part of a log entry.

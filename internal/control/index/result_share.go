@@ -31,11 +31,11 @@ func (c *committer) refuseExcessWrites(pending *pendingCommit) {
 			pending.commands, admittedIndexes = append(pending.commands, command), append(admittedIndexes, index)
 		}
 	}
-	pending.done = func(admitted []state.Outcome, err error) {
+	pending.done = func(admitted commitResult, err error) {
 		outcomes := slices.Repeat([]state.Outcome{refusal}, len(commands))
-		for index, outcome := range admitted {
+		for index, outcome := range admitted.outcomes {
 			outcomes[admittedIndexes[index]] = outcome
 		}
-		done(outcomes, err)
+		done(commitResult{outcomes, admitted.position}, err)
 	}
 }

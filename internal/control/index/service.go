@@ -48,7 +48,7 @@ type Options struct {
 	ReadLocalClocks func() clocks.Local
 	// IsHistoryVerified reports whether the node has the evidence against an older copy of the group.
 	IsHistoryVerified func(groupID uint32) bool
-	// RecordCommit saves position outside the control nodes without blocking, and then calls done.
+	// RecordCommit saves position outside the control nodes without blocking, and then calls done, which does not block.
 	RecordCommit func(groupID uint32, position *wire.CommitPosition, done func())
 	// Budget learns the latency of lookups and commits, and slows sweeps, moves and the migration.
 	Budget *budget.Budget

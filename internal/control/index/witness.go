@@ -51,13 +51,11 @@ func (g *group) detectRollback(done func(isRolledBack bool, err error)) {
 	g.replica.ReadBarrier(func(err error) { done(g.checkEvidence(evidence) != nil, classifyError(err)) })
 }
 
-// recordCommit calls done once the witnesses have the applied position.
-func (g *group) recordCommit(done func()) {
-	if record := g.service.options.RecordCommit; record != nil {
-		if position := g.getAppliedPosition(); position != nil {
-			record(g.id, position, done)
-			return
-		}
+// recordCommit calls done once the witnesses have position, which may be nil.
+func (g *group) recordCommit(position *wire.CommitPosition, done func()) {
+	if record := g.service.options.RecordCommit; record != nil && position != nil {
+		record(g.id, position, done)
+		return
 	}
 	done()
 }
