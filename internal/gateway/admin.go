@@ -39,7 +39,7 @@ func isResumable(request *wire.AdminRequest) bool {
 
 // CallAdmin forwards a request of the admin API to the root leader. No attempt of a change starts after the deadline.
 func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, error) {
-	if err := o.CheckDeadline(); err != nil {
+	if err := o.ConfirmValidity(); err != nil {
 		return nil, err
 	}
 	o.Task.Detach()
@@ -47,7 +47,7 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 	request.Seed = make([]byte, adminSeedSize)
 	rand.Read(request.Seed)
 	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.Deadline, false
-	call.WorkTimeout, call.CheckChange = workTimeouts[request.Target], o.CheckPause
+	call.WorkTimeout, call.CheckChange = workTimeouts[request.Target], o.ConfirmNoPause
 	for {
 		attemptDeadline := o.Deadline
 		if request.IsRestart = !time.Now().Before(o.Deadline); request.IsRestart {
@@ -68,7 +68,7 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 			}
 		}
 		time.Sleep(routing.RetryDelay)
-		isPaused := errors.Is(o.CheckPause(), inflight.ErrPaused)
+		isPaused := errors.Is(o.ConfirmNoPause(), inflight.ErrPaused)
 		if isPaused && !mayHaveApplied {
 			return nil, inflight.ErrPaused
 		}

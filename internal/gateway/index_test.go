@@ -48,11 +48,11 @@ func TestCongestedLeaderGetsFewerRounds(t *testing.T) {
 		c.Base.Loop.Pacing.CountRequests(1000)
 		lookup := &indexclient.Lookup{IndexKey: []byte("key")}
 		pending.Add(1)
-		c.gateway.index.StartLookup(lookup, time.Now().Add(time.Minute), func(*eventloop.Task) {
+		c.gateway.index.StartLookup(lookup, time.Now().Add(time.Minute), eventloop.WorkFunc(func(*eventloop.Task) {
 			defer pending.Done()
 			_, err := lookup.TakeResult()
 			assert.NoError(t, err)
-		})
+		}))
 		time.Sleep(lookupInterval)
 	}
 	pending.Wait()

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/gateway/inflight"
@@ -10,7 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
-// Operation is one request of any API: its admission, its reader and its writer, in one recycled allocation.
+// Operation is one request of any API: its admission, its reader and its writer. It must not be copied.
 type Operation struct {
 	inflight.Request
 	Reader readpath.Reader
@@ -19,14 +18,17 @@ type Operation struct {
 	gateway *Gateway
 }
 
-var operationPool = sync.Pool{New: func() any { return new(Operation) }}
-
-// Begin starts the timer of a request that the gateway noticed at startedAt. The caller closes the Operation.
-func (g *Gateway) Begin(task *eventloop.Task, input inflight.Input, startedAt time.Time) *Operation {
-	o := operationPool.Get().(*Operation)
-	o.Begin(g.admitter, task, input, startedAt)
+// Begin starts the timer of a request that the gateway noticed at startedAt. o is new or closed. The caller closes it.
+func (o *Operation) Begin(g *Gateway, task *eventloop.Task, input inflight.Input, startedAt time.Time) {
+	o.Request.Begin(g.admitter, task, input, startedAt)
 	o.Reader.Begin(g.reads, &o.Request)
 	o.gateway, o.writer = g, g.writes.NewWriter(&o.Request, &o.Reader)
+}
+
+// Begin returns a new Operation that has begun.
+func (g *Gateway) Begin(task *eventloop.Task, input inflight.Input, startedAt time.Time) *Operation {
+	o := new(Operation)
+	o.Begin(g, task, input, startedAt)
 	return o
 }
 
@@ -40,16 +42,12 @@ func (o *Operation) OpenWriter(action inflight.Action) (*writepath.Writer, error
 func (o *Operation) IssueDeadline() []byte { return o.gateway.IssueDeadline(o.Tenant.ID) }
 
 // SendParts also recycles the reader's bodies once the rest of the response is in a temporary file.
-func (o *Operation) SendParts(output inflight.Output, parts [][]byte, onSpilled func()) error {
-	return o.Request.SendParts(output, parts, func() {
-		onSpilled()
-		o.Reader.ReleaseBodies()
-	})
+func (o *Operation) SendParts(output inflight.Output, parts [][]byte) error {
+	return o.Request.SendParts(output, parts, o.Reader.ReleaseBodies)
 }
 
 // Close releases the operation's memory and its admission.
 func (o *Operation) Close() {
 	o.Reader.Close()
 	o.Request.Close()
-	operationPool.Put(o)
 }

@@ -63,7 +63,7 @@ func (s *server) serveAdmin(exchange *httpserver.Exchange, operation *gateway.Op
 	case scrapeTargetsPath:
 		return s.serveScrapeTargets(exchange, operation)
 	}
-	if _, err := getForwardedInput(string(exchange.Method()), string(path)).CheckRequest(exchange); err != nil {
+	if _, err := getForwardedInput(string(exchange.Method), string(path)).CheckRequest(exchange); err != nil {
 		return err
 	}
 	content, err := httpio.ReadBody(exchange, maxBodyBytes)
@@ -74,25 +74,25 @@ func (s *server) serveAdmin(exchange *httpserver.Exchange, operation *gateway.Op
 		return err
 	}
 	response, err := callAdmin(exchange, operation, &wire.AdminRequest{
-		Method: string(exchange.Method()), Target: string(exchange.RequestURI()), Body: content, Token: string(httpio.GetBearerToken(exchange)),
+		Method: string(exchange.Method), Target: string(exchange.URI), Body: content, Token: string(httpio.GetBearerToken(exchange)),
 	})
 	if err != nil {
 		return err
 	}
 	httpio.SetFailureStatus(exchange, int(response.Status))
 	if len(response.AllowedMethods) > 0 {
-		exchange.Response.Header.Set("Allow", strings.Join(response.AllowedMethods, ", "))
+		exchange.SetField("Allow", strings.Join(response.AllowedMethods, ", "))
 	}
 	var document struct{ Error apierror.Error }
 	if response.Status >= http.StatusBadRequest && json.Unmarshal(response.Body, &document) == nil {
-		exchange.Response.Header.Set(errorCodeHeader, document.Error.Code)
+		exchange.SetField(errorCodeHeader, document.Error.Code)
 	}
-	exchange.Response.SetBodyRaw(response.Body)
+	exchange.SetBody(response.Body)
 	return nil
 }
 
 func callAdmin(exchange *httpserver.Exchange, operation *gateway.Operation, request *wire.AdminRequest) (response *wire.AdminResponse, err error) {
-	if !exchange.IsPost() || len(exchange.Request.Header.Peek(progress.Header)) == 0 {
+	if !exchange.IsPost() || len(exchange.GetField(progress.Header)) == 0 {
 		return operation.CallAdmin(request)
 	}
 	exchange.RunWithProgress(func() { response, err = operation.CallAdmin(request) })
@@ -142,15 +142,15 @@ func (s *server) serveDiagnostics(exchange *httpserver.Exchange, operation *gate
 	exchange.Task.Detach()
 	callCtx, cancel := context.WithTimeout(context.Background(), diagnosticsTimeout)
 	defer cancel()
-	response, err := s.gateway.GetNodeDiagnostics(callCtx, query.Get("node"), string(exchange.RequestURI()))
+	response, err := s.gateway.GetNodeDiagnostics(callCtx, query.Get("node"), string(exchange.URI))
 	if err != nil {
 		return err
 	}
 	if err := operation.CheckRevocation(httpio.GetBearerToken(exchange)); err != nil {
 		return err
 	}
-	exchange.SetStatusCode(int(response.Status))
+	exchange.SetStatus(int(response.Status))
 	exchange.SetContentType(response.ContentType)
-	exchange.Response.SetBodyRaw(response.Body)
+	exchange.SetBody(response.Body)
 	return nil
 }

@@ -25,8 +25,8 @@ func serveWriteWithoutValue(exchange *httpserver.Exchange, operation *gateway.Op
 	if err != nil {
 		return err
 	}
-	attributes, attributesErr := parseAttributes(&exchange.Request.Header, query)
-	options, err := parseWriteOptions(&exchange.Request.Header)
+	attributes, attributesErr := parseAttributes(&exchange.RequestHeader, query)
+	options, err := parseWriteOptions(&exchange.RequestHeader)
 	if err := cmp.Or(attributesErr, err); err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func serveWriteWithoutValue(exchange *httpserver.Exchange, operation *gateway.Op
 	if result.ExpiresAtMs != 0 {
 		content["expires_at"] = limits.ConvertExpiry(result.ExpiresAtMs)
 	}
-	exchange.Response.Header.SetCanonical([]byte("ETag"), appendETag(nil, result.Version))
+	exchange.AddField("ETag", appendETag(nil, result.Version))
 	return httpio.WriteJSON(exchange, http.StatusOK, content)
 }
 
@@ -61,7 +61,7 @@ func checkPostIsCopy(exchange *httpserver.Exchange) error {
 	if query, _ := url.ParseQuery(string(exchange.Target.Query)); query.Has("from_key") || query.Has("from_hash") {
 		return nil
 	}
-	exchange.Response.Header.Set("Allow", "GET, HEAD, PUT, POST, PATCH, DELETE")
+	exchange.SetField("Allow", "GET, HEAD, PUT, POST, PATCH, DELETE")
 	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
 }
 
@@ -73,8 +73,8 @@ func isFormType(contentType string) bool {
 // mayAddFormType reports whether the sender may have added a form's type for the empty body, as curl -d does.
 // The client libraries add none, and always send a deadline.
 func mayAddFormType(exchange *httpserver.Exchange) bool {
-	header := &exchange.Request.Header
-	return len(header.Peek(httpio.DeadlineHeader)) == 0 || bytes.HasPrefix(header.Peek("User-Agent"), []byte("curl/"))
+	header := &exchange.RequestHeader
+	return len(header.GetField(httpio.DeadlineHeader)) == 0 || bytes.HasPrefix(header.GetField("User-Agent"), []byte("curl/"))
 }
 
 // checkRenewalType accepts only the types that HTTP libraries add for an empty body.

@@ -9,10 +9,9 @@ import (
 	"hash"
 	"strings"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
@@ -31,10 +30,10 @@ type digestChecker struct {
 	digests   map[string]string // in base64, by algorithm
 }
 
-func checkDigests(headers *fasthttp.RequestHeader, operation *gateway.Operation, upload *writepath.Upload) error {
+func checkDigests(headers *httpserver.RequestHeader, operation *gateway.Operation, upload *writepath.Upload) error {
 	checker := digestChecker{operation, upload, map[string]string{}}
 	for _, name := range digestHeaders {
-		if lines := headers.PeekAll(name); len(lines) > 0 {
+		if lines := headers.ListFields(name); len(lines) > 0 {
 			if err := checker.checkField(name, string(bytes.Join(lines, []byte(",")))); err != nil {
 				return err
 			}

@@ -53,16 +53,16 @@ func encodeError(failure *apierror.Error) []byte {
 func writeError(exchange *httpserver.Exchange, err error) {
 	failure := apierror.Classify(err)
 	httpio.SetFailureStatus(exchange, httpio.GetStatus(failure))
-	exchange.Response.Header.Set(errorCodeHeader, failure.Code)
+	exchange.SetField(errorCodeHeader, failure.Code)
 	if errors.Is(err, apierror.ErrResultStored) {
-		exchange.Response.Header.Set("X-Result-Stored", "1")
+		exchange.SetField("X-Result-Stored", "1")
 	}
 	switch failure {
 	case apierror.ErrNotFound:
-		exchange.Response.SetBodyRaw(notFoundBody)
+		exchange.SetBody(notFoundBody)
 	case errNotStarted:
-		exchange.Response.SetBodyRaw(notStartedBody)
+		exchange.SetBody(notStartedBody)
 	default:
-		exchange.Response.SetBodyRaw(encodeError(failure))
+		exchange.SetBody(encodeError(failure))
 	}
 }

@@ -23,33 +23,27 @@ import (
 )
 
 // startGet suspends the exchange, unless it returns an error.
-func startGet(exchange *httpserver.Exchange, request *tenantRequest, key []byte) error {
-	headers := &exchange.Request.Header
-	ifMatch, ifNoneMatch, err := httpio.ParseTagHeaders(headers)
-	if err != nil {
+func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte) (err error) {
+	request := readpath.GetRequest{Key: key, OmitsValue: exchange.IsHead()}
+	get := httpio.Get{Respond: respondToGet, IsDeadlineRequested: tenant.isDeadlineRequested, ConfirmationEnd: tenant.confirmationEnd}
+	if request.IfMatch, request.IfNoneMatch, err = httpio.ParseTagHeaders(&exchange.RequestHeader); err != nil {
 		return err
 	}
-	get := httpio.Get{
-		Operation: request.operation, Respond: respondToGet, IsDeadlineRequested: request.isDeadlineRequested,
-		Request:   readpath.GetRequest{Key: key, OmitsValue: exchange.IsHead(), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch},
-		RangeText: string(headers.Peek("Range")), ConfirmationEnd: request.confirmationEnd,
+	if request.IfMatch.IsPresent {
+		get.IfMatchText = string(exchange.GetField("If-Match"))
 	}
-	if text := headers.Peek(attribute.CachedHashHeader); len(text) > 0 {
-		if get.Request.CachedHash, err = body.ParseHash(string(text)); err != nil {
+	if text := exchange.GetField(attribute.CachedHashHeader); len(text) > 0 {
+		if decoded, err := hex.AppendDecode(request.CachedHash[:0], text); err != nil || len(decoded) != body.HashSize {
 			return apierror.Invalidf("hash_invalid", "%s is %.100q; expected 64 hexadecimal digits", attribute.CachedHashHeader, text)
 		}
 	}
-	if ifMatch.IsPresent {
-		get.IfMatchText = string(headers.Peek("If-Match"))
-	}
-	if get.RangeText != "" {
-		get.Request.Range, get.Request.IfRange = parseRange(get.RangeText), parseIfRange(headers.Peek("If-Range"))
+	if get.RangeText = string(exchange.GetField("Range")); get.RangeText != "" {
+		request.Range, request.IfRange = parseRange(get.RangeText), parseIfRange(exchange.GetField("If-Range"))
 	}
 	if exchange.IsBatched() {
-		get.Request.MaxValueSize = batch.MaxValueBytes
+		request.MaxValueSize = batch.MaxValueBytes
 	}
-	httpio.StartGet(exchange, get)
-	return nil
+	return httpio.StartGet(exchange, &request, &get)
 }
 
 func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
@@ -77,23 +71,23 @@ func setGetResponse(exchange *httpserver.Exchange, get *httpio.Get, result readp
 	if result.Err != nil {
 		return result.Err
 	}
-	head, headers := result.Head, &exchange.Response.Header
+	head := result.Head
 	switch result.Outcome {
 	case readpath.OutcomeWholeValue:
 		exchange.SetValue(result.Value)
 	case readpath.OutcomeRange:
-		exchange.SetStatusCode(http.StatusPartialContent)
-		headers.SetContentRange(result.Range.Start, result.Range.End-1, int(head.Size))
+		exchange.SetStatus(http.StatusPartialContent)
+		exchange.SetField("Content-Range", fmt.Sprintf("bytes %d-%d/%d", result.Range.Start, result.Range.End-1, head.Size))
 		exchange.SetValue(result.Value)
 	case readpath.OutcomeHeadOnly:
-		headers.SetContentLength(int(head.Size))
+		exchange.SetOmittedSize(int(head.Size))
 	case readpath.OutcomeNotModified:
-		exchange.SetStatusCode(http.StatusNotModified)
+		exchange.SetStatus(http.StatusNotModified)
 	case readpath.OutcomeConditionFailed:
 		return apierror.Errorf(apierror.KindConditionFailed, "precondition_failed",
 			"If-Match is %.100s, but the version is %d", get.IfMatchText, head.Version)
 	case readpath.OutcomeEmptyRange:
-		headers.Set("Content-Range", fmt.Sprintf("bytes */%d", head.Size))
+		exchange.SetField("Content-Range", fmt.Sprintf("bytes */%d", head.Size))
 		return apierror.Errorf(apierror.KindRangeEmpty, "range_invalid",
 			"Range %.100q selects no bytes of a value of %d bytes", get.RangeText, head.Size)
 	case readpath.OutcomeValueTooLarge:
@@ -105,16 +99,15 @@ func setGetResponse(exchange *httpserver.Exchange, get *httpio.Get, result readp
 }
 
 func setHeadHeaders(exchange *httpserver.Exchange, head *wire.Head) {
-	headers := &exchange.Response.Header
 	var scratch [2 * len(body.Hash{})]byte
 	exchange.AddField("ETag", appendETag(scratch[:0], head.Version))
-	exchange.AddField("X-Content-Hash", hex.AppendEncode(scratch[:0], head.Hash))
+	exchange.AddField("X-Content-Hash", httpio.AppendHash(scratch[:0], (*body.Hash)(head.Hash)))
 	// A proxy that compresses drops or replaces Content-Length.
 	exchange.AddField("X-Content-Size", strconv.AppendUint(scratch[:0], uint64(head.Size), 10))
 	exchange.AddField("Accept-Ranges", []byte("bytes"))
-	headers.SetContentType(cmp.Or(head.ContentType, "application/octet-stream"))
+	exchange.SetContentType(cmp.Or(head.ContentType, "application/octet-stream"))
 	if len(head.Metadata) > 0 {
-		headers.SetCanonical([]byte("X-Metadata"), httpio.AppendASCIIJSON(nil, head.Metadata))
+		exchange.AddField("X-Metadata", httpio.AppendASCIIJSON(scratch[:0], head.Metadata))
 	}
 	if head.ExpiresAtMs != 0 {
 		exchange.AddField("X-Expires-At", strconv.AppendInt(scratch[:0], limits.ConvertExpiry(head.ExpiresAtMs), 10))

@@ -35,7 +35,7 @@ func serveList(exchange *httpserver.Exchange, operation *gateway.Operation, quer
 		page = append(page, `],"cursor":"`+cursor+`"}`...)
 	}
 	exchange.SetContentType(httpio.JSONContentType)
-	exchange.Response.SetBodyRaw(page)
+	exchange.SetBody(page)
 	return err
 }
 

@@ -18,8 +18,8 @@ import (
 
 // ServeRequest implements httpserver.Handler.
 func (s *server) ServeRequest(exchange *httpserver.Exchange) {
-	operation := s.gateway.Begin(exchange.Task, exchange, exchange.StartedAt)
-	exchange.Holder, exchange.IsTimingRequested = operation, len(exchange.Request.Header.Peek("X-Server-Timing")) > 0
+	operation := httpio.BeginOperation(exchange, s.gateway)
+	exchange.IsTimingRequested = len(exchange.GetField("X-Server-Timing")) > 0
 	if err := s.route(exchange, operation, exchange.Target.Path); err != nil {
 		writeError(exchange, err)
 	}

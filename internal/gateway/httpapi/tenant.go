@@ -33,7 +33,7 @@ func authenticateTenant(exchange *httpserver.Exchange, operation *gateway.Operat
 		return operation.AcceptGrant(exchange.GetBatchGrant())
 	}
 	grant, err := operation.Authenticate(httpio.GetBearerToken(exchange))
-	idText := exchange.Request.Header.Peek("X-Tenant-Id")
+	idText := exchange.GetField("X-Tenant-Id")
 	switch {
 	case err != nil || len(idText) == 0 && grant.Tenant.ID != 0:
 		return grant, err
@@ -65,13 +65,13 @@ func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, pa
 	} else if exchange.IsGet() || exchange.IsHead() {
 		request.kind = inflight.KindRead
 		// A batch is authenticated before its operations start.
-		if len(exchange.Request.Header.Peek(attribute.RenewConfirmationHeader)) > 0 && !exchange.IsBatched() {
+		if len(exchange.GetField(attribute.RenewConfirmationHeader)) > 0 && !exchange.IsBatched() {
 			request.confirmationEnd = operation.GetConfirmationEnd()
 		}
 	}
 	grant, err := authenticateTenant(exchange, operation)
 	if err == nil {
-		request.isDeadlineRequested = isDeadlineRequested(&exchange.Request.Header)
+		request.isDeadlineRequested = isDeadlineRequested(&exchange.RequestHeader)
 		err = request.runOperation(exchange, grant, path)
 	}
 	if !exchange.IsSuspended() {

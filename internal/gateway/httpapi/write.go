@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/encoding/attribute"
@@ -25,7 +23,7 @@ func servePut(exchange *httpserver.Exchange, operation *gateway.Operation, key [
 	if err != nil {
 		return err
 	}
-	attributes, options, err := parsePut(&exchange.Request.Header, key, query)
+	attributes, options, err := parsePut(&exchange.RequestHeader, key, query)
 	if err != nil {
 		return err
 	}
@@ -36,7 +34,7 @@ func servePut(exchange *httpserver.Exchange, operation *gateway.Operation, key [
 	if err != nil {
 		return err
 	}
-	if err := checkUpload(&exchange.Request.Header, operation, upload); err != nil {
+	if err := checkUpload(&exchange.RequestHeader, operation, upload); err != nil {
 		return err
 	}
 	result, err := writer.Put(key, upload, attributes, options)
@@ -46,21 +44,21 @@ func servePut(exchange *httpserver.Exchange, operation *gateway.Operation, key [
 	return err
 }
 
-func parsePut(headers *fasthttp.RequestHeader, key []byte, query url.Values) (writepath.Attributes, writepath.Options, error) {
+func parsePut(headers *httpserver.RequestHeader, key []byte, query url.Values) (writepath.Attributes, writepath.Options, error) {
 	attributes, attributesErr := parseAttributes(headers, query)
 	options, optionsErr := parseWriteOptions(headers)
 	return attributes, options, cmp.Or(limits.ValidateKey(key), attributesErr, optionsErr)
 }
 
-func checkUpload(headers *fasthttp.RequestHeader, operation *gateway.Operation, upload *writepath.Upload) error {
-	return cmp.Or(checkContentHash(headers.Peek("X-Content-Hash"), upload.Hash), checkDigests(headers, operation, upload))
+func checkUpload(headers *httpserver.RequestHeader, operation *gateway.Operation, upload *writepath.Upload) error {
+	return cmp.Or(checkContentHash(headers.GetField("X-Content-Hash"), upload.Hash), checkDigests(headers, operation, upload))
 }
 
 func writePutResult(exchange *httpserver.Exchange, upload *writepath.Upload, result *wire.WriteResult) {
-	var scratch [192]byte
-	exchange.Response.Header.SetCanonical([]byte("ETag"), appendETag(scratch[:0], result.Version))
+	var scratch [24]byte
+	exchange.AddField("ETag", appendETag(scratch[:0], result.Version))
 	exchange.SetContentType(httpio.JSONContentType)
-	exchange.SetBody(append(appendHeadFields(append(scratch[:0], '{'), result.Version, upload.Hash[:], uint32(upload.Size), result.ExpiresAtMs), '}'))
+	exchange.SetBody(append(appendHeadFields(append(make([]byte, 0, 160), '{'), result.Version, upload.Hash[:], uint32(upload.Size), result.ExpiresAtMs), '}'))
 }
 
 func serveDelete(exchange *httpserver.Exchange, operation *gateway.Operation, key []byte) error {
@@ -68,19 +66,19 @@ func serveDelete(exchange *httpserver.Exchange, operation *gateway.Operation, ke
 	if err != nil {
 		return err
 	}
-	options, err := parseWriteOptions(&exchange.Request.Header)
+	options, err := parseWriteOptions(&exchange.RequestHeader)
 	if err != nil {
 		return err
 	}
-	exchange.SetStatusCode(http.StatusNoContent)
+	exchange.SetStatus(http.StatusNoContent)
 	return writer.Delete(key, options)
 }
 
-func parseAttributes(headers *fasthttp.RequestHeader, query url.Values) (writepath.Attributes, error) {
+func parseAttributes(headers *httpserver.RequestHeader, query url.Values) (writepath.Attributes, error) {
 	ttl, ttlErr := httpio.ParsePositive(query, "ttl", 0)
 	expiresAt, expiresErr := httpio.ParsePositive(query, "expires_at", 0)
-	metadata := attribute.DecodeMetadata(headers.Peek("X-Metadata"))
-	attributes := writepath.Attributes{ContentType: string(headers.ContentType()), Metadata: metadata, TTLSeconds: ttl, ExpiresAt: expiresAt}
+	metadata := attribute.DecodeMetadata(headers.GetField("X-Metadata"))
+	attributes := writepath.Attributes{ContentType: string(headers.GetContentType()), Metadata: metadata, TTLSeconds: ttl, ExpiresAt: expiresAt}
 	return attributes, cmp.Or(ttlErr, expiresErr, attributes.Validate())
 }
 

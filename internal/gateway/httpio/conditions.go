@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"strconv"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/readpath"
 	"github.com/corvane/certkv/internal/gateway/writepath"
 )
@@ -15,7 +14,7 @@ import (
 const maxEntityTags = 64
 
 // ParseTagHeaders returns a request's conditions.
-func ParseTagHeaders(headers *fasthttp.RequestHeader) (ifMatch, ifNoneMatch readpath.VersionSet, err error) {
+func ParseTagHeaders(headers *httpserver.RequestHeader) (ifMatch, ifNoneMatch readpath.VersionSet, err error) {
 	if ifMatch, err = parseTags(headers, "If-Match"); err == nil {
 		ifNoneMatch, err = parseTags(headers, "If-None-Match")
 	}
@@ -24,8 +23,8 @@ func ParseTagHeaders(headers *fasthttp.RequestHeader) (ifMatch, ifNoneMatch read
 
 // parseTags also accepts a version without quotes, as the put response gives it. A tag that is no
 // version matches nothing, and so does a weak tag in If-Match.
-func parseTags(headers *fasthttp.RequestHeader, name string) (list readpath.VersionSet, err error) {
-	for _, line := range headers.PeekAll(name) {
+func parseTags(headers *httpserver.RequestHeader, name string) (list readpath.VersionSet, err error) {
+	for _, line := range headers.ListFields(name) {
 		list.IsPresent = true
 		for tag := range bytes.SplitSeq(line, []byte(",")) {
 			tag = bytes.TrimSpace(tag)
@@ -52,12 +51,12 @@ func parseTags(headers *fasthttp.RequestHeader, name string) (list readpath.Vers
 }
 
 // ParseWriteOptions reads the headers of a put or a delete of one key.
-func ParseWriteOptions(headers *fasthttp.RequestHeader) (writepath.Options, error) {
+func ParseWriteOptions(headers *httpserver.RequestHeader) (writepath.Options, error) {
 	// A resumed upload, as from curl -C, would replace the value with its last part.
-	if partial := headers.Peek(fasthttp.HeaderContentRange); len(partial) > 0 {
+	if partial := headers.GetField("Content-Range"); len(partial) > 0 {
 		return writepath.Options{}, apierror.Invalidf("range_invalid", "Content-Range is %.100q, but a write replaces the whole value", partial)
 	}
-	options := writepath.Options{IdempotencyKey: headers.Peek("Idempotency-Key")}
+	options := writepath.Options{IdempotencyKey: headers.GetField("Idempotency-Key")}
 	ifMatch, ifNoneMatch, err := ParseTagHeaders(headers)
 	if ifMatch.IsPresent || ifNoneMatch.IsPresent {
 		options.Condition = &wire.Condition{MustExist: ifMatch.IsPresent, MustNotExist: ifNoneMatch.IsWildcard, ExcludeVersions: ifNoneMatch.Versions}

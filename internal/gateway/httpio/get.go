@@ -1,7 +1,6 @@
 package httpio
 
 import (
-	"sync"
 	"time"
 
 	"github.com/corvane/certkv/internal/gateway"
@@ -12,53 +11,50 @@ import (
 
 // Get is a get of either API. It has what the response needs of the request's header, which a waiting get gives up.
 type Get struct {
-	Operation *gateway.Operation
-	Request   readpath.GetRequest
 	// Respond sets the response.
-	Respond func(*httpserver.Exchange, *Get, readpath.GetResult)
-	// IfMatchText and RangeText are for error messages.
-	IfMatchText, RangeText string
-	IsDeadlineRequested    bool
+	Respond             func(*httpserver.Exchange, *Get, readpath.GetResult)
+	IsDeadlineRequested bool
 	// ConfirmationEnd, unless zero, is the end of the token's confirmation, which the client has asked for.
 	ConfirmationEnd time.Time
+	// IfMatchText and RangeText are for error messages.
+	IfMatchText, RangeText string
+	// Operation is set by StartGet.
+	Operation *gateway.Operation
 }
 
-// suspendedGet is the httpserver.Continuation of a Get.
-type suspendedGet struct {
-	Get
-	key      []byte
-	result   readpath.GetResult
-	resume   func(*eventloop.Task)
-	onResult readpath.Continuation // takeResult, bound once
+// holder is the httpserver.Holder of a request in either API, and the httpserver.Continuation of a get.
+type holder struct {
+	get Get
+	gateway.Operation
 }
 
-var suspendedGetPool = sync.Pool{New: func() any { return new(suspendedGet) }}
-
-// StartGet suspends the exchange until the reader has the result of get.
-func StartGet(exchange *httpserver.Exchange, get Get) {
-	suspended := suspendedGetPool.Get().(*suspendedGet)
-	if suspended.onResult == nil {
-		suspended.onResult = suspended.takeResult
+// BeginOperation returns the operation of a new request. The server closes it.
+func BeginOperation(exchange *httpserver.Exchange, core *gateway.Gateway) *gateway.Operation {
+	h, isRecycled := exchange.GetHolder().(*holder)
+	if !isRecycled {
+		h = new(holder)
 	}
-	suspended.Get, suspended.key = get, append(suspended.key[:0], get.Request.Key...)
-	suspended.Request.Key = suspended.key
-	exchange.Suspend(suspended)
+	exchange.SetHolder(h)
+	h.Begin(core, exchange.Task, exchange, exchange.StartedAt)
+	return &h.Operation
+}
+
+// StartGet suspends the exchange until the index has answered, unless it returns an error.
+func StartGet(exchange *httpserver.Exchange, request *readpath.GetRequest, get *Get) error {
+	h := exchange.GetHolder().(*holder)
+	if err := h.Reader.PrepareGet(request); err != nil {
+		return err
+	}
+	h.get = *get
+	h.get.Operation = &h.Operation
+	exchange.Suspend(h)
+	return nil
 }
 
 // StartWait implements httpserver.Continuation.
-func (g *suspendedGet) StartWait(resume func(*eventloop.Task)) {
-	g.resume = resume
-	g.Operation.Reader.Get(&g.Request, g.onResult)
-}
-
-func (g *suspendedGet) takeResult(task *eventloop.Task, result readpath.GetResult) {
-	g.result = result
-	g.resume(task)
-}
+func (h *holder) StartWait(resume eventloop.Work) { h.Reader.StartGet(resume) }
 
 // FinishRequest implements httpserver.Continuation.
-func (g *suspendedGet) FinishRequest(exchange *httpserver.Exchange) {
-	g.Respond(exchange, &g.Get, g.result)
-	g.Get, g.result, g.resume = Get{}, readpath.GetResult{}, nil
-	suspendedGetPool.Put(g)
+func (h *holder) FinishRequest(exchange *httpserver.Exchange) {
+	h.get.Respond(exchange, &h.get, h.Reader.FinishGet(exchange.Task))
 }

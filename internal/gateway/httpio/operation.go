@@ -17,7 +17,7 @@ import (
 // AdmitRequest admits operation at the fixed cost of its request. key is nil unless the request is for one key.
 func AdmitRequest(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account, key []byte) error {
 	exchange.SetTenantID(tenant.ID)
-	if len(exchange.Request.Header.Peek(affinity.RequestHeader)) > 0 {
+	if len(exchange.GetField(affinity.RequestHeader)) > 0 {
 		if preferred, ok := operation.FindAffinity(tenant); ok {
 			exchange.AddField(affinity.ResponseHeader, []byte(preferred.String()))
 		}
@@ -25,15 +25,16 @@ func AdmitRequest(exchange *httpserver.Exchange, operation *gateway.Operation, t
 	if exchange.IsGet() || exchange.IsHead() {
 		return operation.Admit(tenant, key, admission.ReadCost)
 	}
-	return operation.Admit(tenant, key, admission.GetWriteCost(exchange.Request.Header.ContentLength()))
+	_, size := exchange.GetBody()
+	return operation.Admit(tenant, key, admission.GetWriteCost(size))
 }
 
 // RecordOutcome follows the setting of the response to a tenant's request.
 func RecordOutcome(exchange *httpserver.Exchange, operation *gateway.Operation, kind inflight.RequestKind, failure error) {
 	if exchange.IsTimingRequested {
-		exchange.Response.Header.Set("Server-Timing", operation.FormatTiming())
+		exchange.SetField("Server-Timing", operation.FormatTiming())
 	}
-	outcome := inflight.Outcome{Kind: kind, Status: exchange.Response.StatusCode()}
+	outcome := inflight.Outcome{Kind: kind, Status: exchange.GetStatus()}
 	// This gateway may be the one that is cut off. A proxy that selects a gateway per connection would send it each retry.
 	if outcome.Status == http.StatusServiceUnavailable && failure != nil {
 		code := apierror.Classify(operation.AttributeToTimeout(failure)).Code

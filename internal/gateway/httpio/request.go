@@ -7,7 +7,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
-	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
@@ -17,7 +16,7 @@ import (
 
 // GetBearerToken returns the token of the Authorization header, or nil.
 func GetBearerToken(exchange *httpserver.Exchange) []byte {
-	scheme, token, _ := bytes.Cut(exchange.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+	scheme, token, _ := bytes.Cut(exchange.GetField("Authorization"), []byte(" "))
 	if !bytes.EqualFold(scheme, []byte("Bearer")) {
 		return nil
 	}

@@ -13,25 +13,27 @@ const JSONContentType = "application/json"
 
 // SetFailureStatus sets the status of a JSON response, with the headers that the status requires.
 func SetFailureStatus(exchange *httpserver.Exchange, status int) {
-	exchange.SetStatusCode(status)
+	exchange.SetStatus(status)
 	exchange.SetContentType(JSONContentType)
 	switch status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		exchange.Response.Header.Set("Retry-After", "1")
+		exchange.SetField("Retry-After", "1")
 	case http.StatusUnauthorized:
-		exchange.Response.Header.Set("WWW-Authenticate", "Bearer")
+		exchange.SetField("WWW-Authenticate", "Bearer")
 	}
 }
 
 // WriteJSON sets the response to content.
 func WriteJSON(exchange *httpserver.Exchange, status int, content any) error {
-	exchange.SetStatusCode(status)
+	exchange.SetStatus(status)
 	exchange.SetContentType(JSONContentType)
-	return json.NewEncoder(exchange).Encode(content)
+	encoded, err := json.Marshal(content)
+	exchange.SetBody(append(encoded, '\n'))
+	return err
 }
 
 // RefuseMethod returns the error for a method that is not in the list allowed.
 func RefuseMethod(exchange *httpserver.Exchange, allowed string) error {
-	exchange.Response.Header.Set("Allow", allowed)
-	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "method is %.20q; expected %s", exchange.Method(), allowed)
+	exchange.SetField("Allow", allowed)
+	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "method is %.20q; expected %s", exchange.Method, allowed)
 }

@@ -43,7 +43,7 @@ var Booleans = []string{"true", "false"}
 func (r Route) CheckRequest(exchange *httpserver.Exchange) (url.Values, error) {
 	var methods []string
 	for index := range r {
-		if r[index].Method == string(exchange.Method()) {
+		if r[index].Method == string(exchange.Method) {
 			return r[index].CheckRequest(exchange)
 		}
 	}
@@ -71,7 +71,7 @@ func (i *Input) CheckRequest(exchange *httpserver.Exchange) (url.Values, error) 
 func parseQuery(exchange *httpserver.Exchange) (query url.Values, err error) {
 	// The parser has cut the target at the #, so the rest would name another key or a shorter prefix.
 	if exchange.Target.HasFragment {
-		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", exchange.RequestURI())
+		return nil, apierror.Invalidf("key_invalid", "the request target %.200q contains #; write it as %%23", exchange.URI)
 	}
 	if raw := exchange.Target.Query; len(raw) > 0 {
 		if query, err = url.ParseQuery(string(raw)); err != nil {
@@ -108,7 +108,7 @@ func (i *Input) checkRead(exchange *httpserver.Exchange) error {
 // checkWriteHeaders refuses an encoded body, and the httpserver.WriteFields that are undeclared or ambiguous.
 func (i *Input) checkWriteHeaders(exchange *httpserver.Exchange) error {
 	for _, name := range httpserver.WriteFields {
-		switch values := exchange.Request.Header.PeekAll(name); {
+		switch values := exchange.ListFields(name); {
 		case len(values) == 0:
 		case !slices.Contains(i.Headers, name):
 			return RefuseHeader(exchange, name)
@@ -116,7 +116,7 @@ func (i *Input) checkWriteHeaders(exchange *httpserver.Exchange) error {
 			return apierror.Invalidf("header_unsupported", "the header %s has different values; expected one", name)
 		}
 	}
-	for _, encoding := range exchange.Request.Header.PeekAll("Content-Encoding") {
+	for _, encoding := range exchange.ListFields("Content-Encoding") {
 		if len(encoding) > 0 && !bytes.EqualFold(encoding, []byte("identity")) {
 			return apierror.Invalidf("header_unsupported", "Content-Encoding is %.100q, which is neither decoded nor stored; omit it to store the bytes as they are", encoding)
 		}
@@ -126,7 +126,7 @@ func (i *Input) checkWriteHeaders(exchange *httpserver.Exchange) error {
 
 // RefuseHeader fails if the request has the header.
 func RefuseHeader(exchange *httpserver.Exchange, name string) error {
-	if values := exchange.Request.Header.PeekAll(name); len(values) > 0 {
+	if values := exchange.ListFields(name); len(values) > 0 {
 		return apierror.Invalidf("header_unsupported", "the request has the header %s, which this route cannot apply", name)
 	}
 	return nil
@@ -145,5 +145,5 @@ func refuseBody(exchange *httpserver.Exchange) error {
 }
 
 func newBodyError(exchange *httpserver.Exchange) error {
-	return apierror.Invalidf("body_invalid", "%s %.200q has a body; expected none", exchange.Method(), exchange.Target.Path)
+	return apierror.Invalidf("body_invalid", "%s %.200q has a body; expected none", exchange.Method, exchange.Target.Path)
 }

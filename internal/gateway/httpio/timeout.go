@@ -15,7 +15,7 @@ const TimeoutHeader = "X-Timeout-Ms"
 
 // ApplyTimeout passes the request's TimeoutHeader, if it has one, to operation.
 func ApplyTimeout(exchange *httpserver.Exchange, operation *gateway.Operation) error {
-	text := exchange.Request.Header.Peek(TimeoutHeader)
+	text := exchange.GetField(TimeoutHeader)
 	if len(text) == 0 {
 		return nil
 	}

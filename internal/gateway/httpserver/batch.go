@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/platform/buffer"
@@ -41,12 +39,11 @@ type runningBatch struct {
 // SetBatch makes the server pass each frame to the Handler, in a task of its own, and respond with their responses.
 func (e *Exchange) SetBatch(frames []batch.Frame, grant *inflight.SharedGrant) {
 	e.frames, e.batchGrant = frames, grant
-	header := &e.Response.Header
-	header.SetContentType(batch.ContentType)
-	header.Set("X-Accel-Buffering", "no") // By default nginx would delay the first results.
-	header.SetContentLength(ChunkedLength)
-	if !e.isHTTP11 { // The body ends with the connection.
-		header.Del(fasthttp.HeaderTransferEncoding)
+	e.SetContentType(batch.ContentType)
+	e.SetField("X-Accel-Buffering", "no") // By default nginx would delay the first results.
+	if e.isHTTP11 {
+		e.SetField("Transfer-Encoding", "chunked")
+	} else { // The body ends with the connection.
 		e.isLastRequest = true
 	}
 }
@@ -58,7 +55,7 @@ func (e *Exchange) IsBatched() bool { return e.batch != nil }
 func (e *Exchange) GetBatchGrant() *inflight.SharedGrant { return e.batch.grant }
 
 // answerBatch returns once all operations have ended, also if the connection fails.
-func (s *Server) answerBatch(parent *Exchange, isReusable bool) error {
+func (s *Server) answerBatch(parent *Exchange) error {
 	running := s.startOperations(parent)
 	output := writerPool.Get().(*bufio.Writer) // It keeps its first error.
 	defer writerPool.Put(output)
@@ -67,10 +64,7 @@ func (s *Server) answerBatch(parent *Exchange, isReusable bool) error {
 	if parent.isHTTP11 {
 		body, terminator = httputil.NewChunkedWriter(output), "0\r\n\r\n"
 	}
-	if !isReusable {
-		parent.Response.SetConnectionClose()
-	}
-	_, _ = output.Write(parent.encodeResponseHeader(false))
+	_, _ = output.Write(parent.encodeResponseHeader())
 	for remainingCount := len(parent.frames); remainingCount > 0; {
 		chunks, admissions := running.waitForResponses()
 		for _, chunk := range chunks {
@@ -108,8 +102,8 @@ func (b *runningBatch) serveNextFrame(task *eventloop.Task) {
 // completeOperation encodes the response while it is in the CPU's cache. The operation stays admitted until that is sent.
 func (b *runningBatch) completeOperation(exchange *Exchange) {
 	var admission fairshare.Lease
-	if exchange.Holder != nil {
-		admission = exchange.Holder.TakeAdmission()
+	if exchange.isHolding {
+		admission = exchange.holder.TakeAdmission()
 	}
 	frame := exchange.getResponseFrame()
 	b.mutex.Lock()

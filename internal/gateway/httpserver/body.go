@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http/httputil"
+	"slices"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -54,16 +55,20 @@ func (e *Exchange) PeekBody() (content []byte, ok bool) {
 }
 
 func (e *Exchange) openBody() {
-	header := &e.Request.Header
+	header := &e.parser
 	e.body = bodyReader{exchange: e, length: header.ContentLength()}
 	switch length := e.body.length; {
 	case length > 0 || length == ChunkedLength:
-		e.body.awaitsContinue, e.body.err = e.Request.MayContinue(), checkTrailer(header)
+		e.body.awaitsContinue, e.body.err = e.expectsContinue(), e.CheckTrailerAnnouncement()
 	case length < 0 && mayHaveUnframedBody(header):
 		e.body.length, e.body.err = ChunkedLength, errUnframedBody
 	default:
 		e.body.length, e.body.err = 0, io.EOF
 	}
+}
+
+func (e *Exchange) expectsContinue() bool {
+	return e.isHTTP11 && bytes.EqualFold(e.GetField("Expect"), []byte("100-continue"))
 }
 
 // mayHaveUnframedBody takes a request without a length. That means an empty body, except in an HTTP/1.0 put or with
@@ -150,7 +155,7 @@ func (r *bodyReader) readChunked(destination []byte) (int, error) {
 		if trailerErr := r.exchange.input.readFields(false, trailer.ReadTrailer); trailerErr != nil {
 			return count, fmt.Errorf("read the trailer: %w", trailerErr)
 		}
-		err = cmp.Or(checkTrailer(&trailer), err)
+		err = cmp.Or(checkTrailer(slices.Values(trailer.PeekTrailerKeys())), err)
 	}
 	return count, err
 }

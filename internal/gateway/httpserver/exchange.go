@@ -10,9 +10,6 @@ import (
 
 	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/gateway/inflight"
-	"github.com/corvane/certkv/internal/gateway/readpath"
-	"github.com/corvane/certkv/internal/gateway/streamserver"
-	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 	"github.com/corvane/certkv/internal/platform/socket"
@@ -31,7 +28,16 @@ var (
 	writerPool   = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 )
 
-// Exchange is a request and its response.
+// Holder is the handler's state of a request. It keeps the response's body valid, and is closed once that has been sent.
+type Holder interface {
+	SendParts(output inflight.Output, parts [][]byte) error
+	// TakeAdmission returns the lease that bounds the memory of a small response. Close then leaves it.
+	TakeAdmission() fairshare.Lease
+	Close()
+}
+
+// Exchange is a request and its response. It is recycled together with its Holder and its state on a stream, because
+// each further object of a request costs a cache miss.
 type Exchange struct {
 	*messages // nil while the exchange is suspended
 	Task      *eventloop.Task
@@ -41,58 +47,48 @@ type Exchange struct {
 	IsTimingRequested bool
 	// ShouldReconnect closes the connection after the response, unless the next request has begun.
 	ShouldReconnect bool
-	// Holder, if set, keeps the response's body valid. It is closed once the response has been sent.
-	Holder interface {
-		SendParts(output inflight.Output, parts [][]byte, onSpilled func()) error
-		// TakeAdmission returns the lease that bounds the memory of a small response. Close then leaves it.
-		TakeAdmission() fairshare.Lease
-		Close()
-	}
+
+	// These outlast a suspension.
+	isHead, isHTTP11, isLastRequest bool
+	isHolding                       bool // holder belongs to this request, and not to an earlier one
+	frameID                         uint16
+	holder                          Holder
+	suspendedFields                 []byte
 
 	server       *Server
 	continuation Continuation
-	resume       func(*eventloop.Task) // runContinuation, bound once
-	batch        *runningBatch         // of a request that is an operation of one
-	frameID      uint16
-	streamed     *streamserver.Request // of a request that arrived on a stream
-	// These outlast a suspension.
-	isHead, isHTTP11, isLastRequest bool
-	suspendedFields                 []byte
+	batch        *runningBatch    // of a request that is an operation of one
+	streamed     *streamedRequest // of a request that arrived on a stream
 
-	input input
 	body  bodyReader
+	input input
 }
 
 // messages is the large part of an Exchange. Requests that do not wait share one, which stays in the CPU's cache.
 type messages struct {
-	// RequestCtx holds only the request's header and the response.
-	fasthttp.RequestCtx
-	Target    Target
+	RequestHeader
+	response
 	RequestID [16]byte
-	// SecurityPolicy, unless empty, replaces the default Content-Security-Policy.
-	SecurityPolicy string
 
-	fields       []byte // of AddField, encoded
 	headerBuffer []byte
-	validHost    []byte // the last one that checkHost accepted
-	// parsedByteCount is the input that Request.Header has held since it was allocated.
-	parsedByteCount int
-	// One of these, unless both are nil, is the response's body.
-	download *readpath.Download
-	parts    [][]byte
+	dateField    []byte
+	dateSecond   int64
 	// These are set for a request that is a batch.
 	frames     []batch.Frame
 	batchGrant *inflight.SharedGrant
 	// These are set for a request that opens a stream.
 	isUpgrade      bool
 	streamTenantID uint64
+
+	// These serve only the requests of a connection.
+	validHost []byte // the last one that checkHost accepted
+	// parsedByteCount is the input that parser has held since it was allocated.
+	parsedByteCount int
+	parser          fasthttp.RequestHeader
 }
 
 func (s *Server) takeExchange(task *eventloop.Task, connection *socket.PolledConn, startedAt time.Time) *Exchange {
 	e := exchangePool.Get().(*Exchange)
-	if e.resume == nil {
-		e.resume = e.runContinuation
-	}
 	e.server, e.Task, e.StartedAt, e.input.connection = s, task, startedAt, connection
 	return e
 }
@@ -100,7 +96,7 @@ func (s *Server) takeExchange(task *eventloop.Task, connection *socket.PolledCon
 // recycle follows finish.
 func (e *Exchange) recycle() {
 	e.input.releaseBuffer()
-	e.batch, e.streamed, e.body.frameBody = nil, nil, nil
+	e.batch, e.body.frameBody = nil, nil
 	exchangePool.Put(e)
 }
 
@@ -111,39 +107,27 @@ func (e *Exchange) takeMessages() {
 
 func (e *Exchange) releaseMessages() {
 	if m := e.messages; m != nil {
-		m.Request.Reset()
-		m.Response.Reset()
-		m.Target, m.SecurityPolicy, m.fields, m.download, m.parts, m.frames = Target{}, "", m.fields[:0], nil, nil, nil
-		m.isUpgrade, e.messages = false, nil
+		m.response, m.frames, m.isUpgrade, e.messages = response{fieldText: m.fieldText[:0]}, nil, false, nil
 		messagesPool.Put(m)
 	}
 }
 
+// GetHolder returns the argument of the last SetHolder, or nil. If that was for an earlier request, it may be used again.
+func (e *Exchange) GetHolder() Holder { return e.holder }
+
+// SetHolder gives the request a holder.
+func (e *Exchange) SetHolder(holder Holder) { e.holder, e.isHolding = holder, true }
+
 // IsHead reports the request's method, also after a suspension.
 func (e *Exchange) IsHead() bool { return e.isHead }
 
-// SetValue makes value the body of the response.
-func (e *Exchange) SetValue(value readpath.Value) {
-	if e.download = value.Download; e.download == nil {
-		e.Response.SetBodyRaw(value.Data)
-	} else {
-		e.Response.Header.SetContentLength(e.download.Len())
+// GetBodySizes returns how much of the request's body has been read, and the size of the response's body.
+func (e *Exchange) GetBodySizes() (requestBytes, responseBytes int) {
+	if e.IsHead() {
+		return e.body.byteCount, 0
 	}
+	return e.body.byteCount, e.getBodySize()
 }
-
-// SetBodyParts makes parts the body of the response, which needs a Holder.
-func (e *Exchange) SetBodyParts(parts [][]byte) {
-	if size := buffer.CountBytes(parts); size > maxOnLoopBytes {
-		e.Response.Header.SetContentLength(size)
-		e.parts = parts
-		return
-	}
-	for _, part := range parts {
-		e.Response.AppendBody(part)
-	}
-}
-
-func (e *Exchange) isBodySeparate() bool { return e.download != nil || e.parts != nil }
 
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
 func (e *Exchange) GetArrivalTime() time.Time {
@@ -177,7 +161,7 @@ func (e *Exchange) SetTenantID(tenantID uint64) {
 func (e *Exchange) readHeader() (err error) {
 	e.takeMessages()
 	e.input.deadline, e.input.progressTimeout = time.Time{}, 0
-	reader, header := e.input.getReader(), &e.Request.Header
+	reader, header := e.input.getReader(), &e.parser
 	if _, err := reader.Peek(1); err != nil {
 		return err
 	}
@@ -185,7 +169,7 @@ func (e *Exchange) readHeader() (err error) {
 	err = e.input.readFields(true, header.Read)
 	e.isHead, e.isHTTP11, e.isLastRequest = header.IsHead(), header.IsHTTP11(), header.ConnectionClose()
 	if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated header.
-		e.trimRequestHeader(true)
+		e.releaseRequestHeader(true)
 		return errPeerClosed
 	} else if err != nil {
 		return err
@@ -194,20 +178,18 @@ func (e *Exchange) readHeader() (err error) {
 	if err := e.checkHost(header.Host()); err != nil {
 		return err
 	}
-	e.openBody()
 	e.input.releaseEmptyBuffer()
-	e.Target, err = parseTarget(header.Host(), header.RequestURI())
-	return err
+	header.Del(fasthttp.HeaderCookie) // All would allocate for each cookie.
+	for name, value := range header.All() {
+		e.fields = append(e.fields, field{name, value})
+	}
+	e.Method, e.URI = header.Method(), header.RequestURI()
+	e.openBody()
+	return e.Target.parse(header.Host(), e.URI)
 }
 
-func (e *Exchange) writeResponse(isReusable bool) error {
-	response := &e.Response
+func (e *Exchange) writeResponse() error {
 	e.separateLargeBody()
-	if !isReusable {
-		response.SetConnectionClose()
-	} else if !e.isHTTP11 {
-		response.Header.Set(fasthttp.HeaderConnection, "keep-alive")
-	}
 	if err := e.writeBuffered(); err != nil || e.IsHead() || !e.isBodySeparate() {
 		return err
 	}
@@ -215,8 +197,8 @@ func (e *Exchange) writeResponse(isReusable bool) error {
 }
 
 func (e *Exchange) separateLargeBody() {
-	if body := e.Response.Body(); len(body) > maxOnLoopBytes && e.Holder != nil {
-		e.SetBodyParts([][]byte{body})
+	if len(e.content) > maxOnLoopBytes && e.isHolding {
+		e.SetBodyParts([][]byte{e.content})
 	}
 }
 
@@ -224,7 +206,7 @@ func (e *Exchange) sendSeparateBody(output inflight.Output) error {
 	if e.download != nil {
 		return e.download.SendTo(output)
 	}
-	return e.Holder.SendParts(output, e.parts, func() { e.Response.ReleaseBody(0) })
+	return e.holder.SendParts(output, e.parts)
 }
 
 // writeBuffered writes the header, and the body unless that is separate.
@@ -232,32 +214,23 @@ func (e *Exchange) writeBuffered() error {
 	writer := writerPool.Get().(*bufio.Writer)
 	defer writerPool.Put(writer)
 	writer.Reset(e.input.connection)
-	body := e.prepareInlineBody()
-	_, _ = writer.Write(e.encodeResponseHeader(false)) // The writer keeps its first error.
-	_, _ = writer.Write(body)
+	_, _ = writer.Write(e.encodeResponseHeader()) // The writer keeps its first error.
+	_, _ = writer.Write(e.getInlineBody())
 	return writer.Flush()
 }
 
-// prepareInlineBody sets Content-Length, and returns the bytes that directly follow the header.
-func (e *Exchange) prepareInlineBody() []byte {
-	body, status := e.Response.Body(), e.Response.StatusCode()
-	if e.isBodySeparate() || status == fasthttp.StatusNoContent || status == fasthttp.StatusNotModified {
+// getInlineBody returns the bytes that directly follow the header.
+func (e *Exchange) getInlineBody() []byte {
+	if e.IsHead() || !e.mayHaveBody() {
 		return nil
 	}
-	if len(body) > 0 || !e.IsHead() {
-		e.Response.Header.SetContentLength(len(body))
-	}
-	if e.IsHead() {
-		return nil
-	}
-	return body
+	return e.content
 }
 
 func (e *Exchange) finish() {
 	e.ShouldReconnect = false
-	e.releaseMessages()
-	if e.Holder != nil {
-		e.Holder.Close()
-		e.Holder = nil
+	if e.releaseMessages(); e.isHolding {
+		e.isHolding = false
+		e.holder.Close()
 	}
 }

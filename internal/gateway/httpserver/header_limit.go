@@ -65,10 +65,10 @@ func (c *fieldCounter) endLine(isEmpty bool) {
 	}
 }
 
-// trimRequestHeader follows the handler, and frees a header that may have grown. fasthttp keeps the largest buffer
+// releaseRequestHeader follows the handler, and frees a parser that may have grown. fasthttp keeps the largest buffer
 // that each field has ever needed, which a connection would hold while it waits for its peer.
-func (m *messages) trimRequestHeader(isMalformed bool) {
-	if isMalformed || m.parsedByteCount > maxRetainedHeaderBytes {
-		m.Request.Header, m.Target, m.parsedByteCount = fasthttp.RequestHeader{}, Target{}, 0
+func (m *messages) releaseRequestHeader(isMalformed bool) {
+	if m.resetHeader(); isMalformed || m.parsedByteCount > maxRetainedHeaderBytes {
+		m.parser, m.parsedByteCount = fasthttp.RequestHeader{}, 0
 	}
 }

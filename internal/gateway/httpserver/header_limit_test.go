@@ -59,8 +59,11 @@ func TestFieldCountIsIndependentOfReadBoundaries(t *testing.T) {
 
 func TestLargeHeaderIsFreedAfterItsHandler(t *testing.T) {
 	exchange := &Exchange{server: &Server{handler: handlerFunc(func(*Exchange) {})}}
-	require.NoError(t, exchange.readFrame(batch.Frame{Header: []byte("GET /v1/keys/key\r\nA: " + strings.Repeat("a", maxRetainedHeaderBytes))}))
+	exchange.takeMessages()
+	exchange.parser.Set("A", strings.Repeat("a", maxRetainedHeaderBytes))
+	exchange.parsedByteCount = len("A") + maxRetainedHeaderBytes
 	exchange.callHandler(nil)
-	exchange.Request.Header.Set("A", "a")
-	require.Less(t, cap(exchange.Request.Header.Peek("A")), maxRetainedHeaderBytes)
+	exchange.parser.Reset()
+	exchange.parser.Set("A", "a")
+	require.Less(t, cap(exchange.parser.Peek("A")), maxRetainedHeaderBytes)
 }

@@ -37,7 +37,7 @@ func TestPipeliningConnectionDelaysAnotherByFewRequests(t *testing.T) {
 		if paths <- string(exchange.Target.Path); string(exchange.Target.Path) == "/first" {
 			_, _ = io.WriteString(<-others, "GET /other HTTP/1.1\r\nHost: test\r\n\r\n")
 		}
-		exchange.SetBody(exchange.Request.Header.Peek("Authorization"))
+		exchange.SetBody(exchange.GetField("Authorization"))
 	})
 	other, pipelining := s.connect(), s.connect()
 	other.send(other.formatGet("connected"))

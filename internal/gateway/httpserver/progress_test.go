@@ -24,7 +24,8 @@ type longWorkHandler struct {
 
 func (h longWorkHandler) ServeRequest(exchange *Exchange) {
 	exchange.RunWithProgress(func() { <-h.ctx.Done() })
-	exchange.Error("refused", http.StatusConflict)
+	exchange.SetBody([]byte("refused"))
+	exchange.SetStatus(http.StatusConflict)
 }
 
 func TestProgressPrecedesTheResponseOfLongWork(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package httpserver serves HTTP/1.1, plain or over TLS, on an event loop. fasthttp parses and encodes the messages.
+// Package httpserver serves HTTP/1.1, plain or over TLS, on an event loop. fasthttp parses the requests.
 // Its own server needs a goroutine per connection, and so two thread wakeups per request. See journal/event-loop.md.
 package httpserver
 
@@ -57,7 +57,7 @@ type Server struct {
 func Start(loop *eventloop.Loop, listener net.Listener, tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
 	s := &Server{loop: loop, handler: handler, listener: listener, logger: logger, stopped: make(chan struct{})}
 	go socket.GrowDescriptorTable(maxConnections)
-	s.streams = streamserver.New(loop, s.serveStreamed)
+	s.streams = streamserver.New(loop, s.takeStreamedRequest)
 	s.poller = socket.NewPoller(loop, tlsConfig, s.serveConnection)
 	go s.acceptConnections()
 	go s.closeIdleConnections()
@@ -156,11 +156,16 @@ func (s *Server) sendResponse(exchange *Exchange, headerErr error) (isReusable b
 		isReusable = false
 		s.drainedCount.Add(1)
 	}
+	if !isReusable {
+		exchange.SetField("Connection", "close")
+	} else if !exchange.isHTTP11 {
+		exchange.SetField("Connection", "keep-alive")
+	}
 	var err error
 	if exchange.frames != nil {
-		err = s.answerBatch(exchange, isReusable)
+		err = s.answerBatch(exchange)
 	} else {
-		err = exchange.writeResponse(isReusable)
+		err = exchange.writeResponse()
 	}
 	if err != nil || isReusable {
 		return err == nil

@@ -92,7 +92,7 @@ func (s *testServer) ServeRequest(exchange *Exchange) {
 	if string(key) == largeKey {
 		content = make([]byte, largePadding)
 	}
-	response := delayedResponse{s.loop, slices.Concat(exchange.Request.Header.Peek("Authorization"), key, content)}
+	response := delayedResponse{s.loop, slices.Concat(exchange.GetField("Authorization"), key, content)}
 	if exchange.IsGet() {
 		exchange.Suspend(response)
 	} else {
@@ -106,7 +106,7 @@ type delayedResponse struct {
 	content []byte
 }
 
-func (r delayedResponse) StartWait(resume func(*eventloop.Task)) { go r.loop.Go(resume) }
+func (r delayedResponse) StartWait(resume eventloop.Work) { go r.loop.Start(resume) }
 
 func (r delayedResponse) FinishRequest(exchange *Exchange) {
 	exchange.Task.Sleep(time.Microsecond)
@@ -114,7 +114,8 @@ func (r delayedResponse) FinishRequest(exchange *Exchange) {
 }
 
 func (*testServer) ServeError(exchange *Exchange, err error) {
-	exchange.Error(err.Error(), http.StatusBadRequest)
+	exchange.SetBody([]byte(err.Error()))
+	exchange.SetStatus(http.StatusBadRequest)
 }
 
 // testClient is one connection.

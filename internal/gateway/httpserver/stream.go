@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"sync"
 
-	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/corvane/certkv/internal/encoding/stream"
@@ -19,8 +20,7 @@ const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade
 // SetStream makes the server turn the connection into a stream, and pass each of its requests to the Handler.
 // tenantID is that of the token which has opened it, or 0.
 func (e *Exchange) SetStream(tenantID uint64) error {
-	header := &e.Request.Header
-	protocol, connection := header.Peek(fasthttp.HeaderUpgrade), string(header.Peek(fasthttp.HeaderConnection))
+	protocol, connection := e.GetField("Upgrade"), string(e.GetField("Connection"))
 	switch {
 	case !e.isHTTP11 || !bytes.EqualFold(protocol, []byte(stream.Protocol)) ||
 		!httpguts.HeaderValuesContainsToken([]string{connection}, "Upgrade"):
@@ -46,16 +46,34 @@ func (s *Server) serveStream(exchange *Exchange) {
 	s.streams.Serve(connection, tenantID)
 }
 
-// serveStreamed implements streamserver.Handler.
-func (s *Server) serveStreamed(task *eventloop.Task, request *streamserver.Request) {
-	exchange := s.takeExchange(task, nil, request.StartedAt)
-	exchange.streamed = request
-	if exchange.callHandler(exchange.readStreamedHeader(request.Frame)) {
-		exchange.finishStreamed()
+// streamedRequest is the state of a stream's request in one allocation.
+type streamedRequest struct {
+	streamserver.Request
+	exchange Exchange
+}
+
+var streamedRequestPool = sync.Pool{New: func() any {
+	r := new(streamedRequest)
+	r.Work, r.exchange.streamed = r, r
+	return r
+}}
+
+func (s *Server) takeStreamedRequest() *streamserver.Request {
+	r := streamedRequestPool.Get().(*streamedRequest)
+	r.exchange.server = s
+	return &r.Request
+}
+
+// RunTask implements eventloop.Work.
+func (r *streamedRequest) RunTask(task *eventloop.Task) {
+	e := &r.exchange
+	e.Task, e.StartedAt = task, r.StartedAt
+	if e.callHandler(e.readStreamedHeader(&r.Frame)) {
+		e.finishStreamed()
 	}
 }
 
-func (e *Exchange) readStreamedHeader(frame stream.Frame) error {
+func (e *Exchange) readStreamedHeader(frame *stream.Frame) error {
 	length, err := e.parseFrameHeader(frame.Header)
 	e.body = bodyReader{exchange: e, length: length, frameBody: frame.Body}
 	if frame.IsLast {
@@ -66,8 +84,6 @@ func (e *Exchange) readStreamedHeader(frame stream.Frame) error {
 		return err
 	case !stream.IsOperation(e.Target.Path):
 		return fmt.Errorf("the path is %.200q; expected a tenant's route of the native API", e.Target.Path)
-	case e.body.length != 0:
-		e.Request.Header.SetContentLength(e.body.length)
 	}
 	return checkStreamedLength(length, len(frame.Body), frame.IsLast)
 }
@@ -96,22 +112,22 @@ func (r *bodyReader) readStreamed(destination []byte) (int, error) {
 // finishStreamed is finishRequest for a request of a stream.
 func (e *Exchange) finishStreamed() {
 	request := e.streamed
-	if status := e.Response.StatusCode(); status >= fasthttp.StatusInternalServerError {
+	if status := e.GetStatus(); status >= http.StatusInternalServerError {
 		request.DrainFailingStream()
 	} else {
-		request.IsSuccessful = status < fasthttp.StatusBadRequest || status == fasthttp.StatusNotFound
+		request.IsSuccessful = status < http.StatusBadRequest || status == http.StatusNotFound
 	}
 	e.separateLargeBody()
-	body := e.prepareInlineBody()
-	header := e.encodeResponseHeader(true)
+	header, body := e.encodeResponseHeader(), e.getInlineBody()
 	// A failed write leaves the response incomplete, which Close reports to the client.
 	if e.isBodySeparate() && !e.IsHead() {
-		_ = e.sendSeparateBody(request.StartResponse(e.Task, header, e.Response.Header.ContentLength()))
+		_ = e.sendSeparateBody(request.StartResponse(e.Task, header, e.getBodySize()))
 		request.Close()
 	} else if !request.TryFinish(header, body) {
 		_, _ = request.StartResponse(e.Task, header, len(body)).Write(body)
 		request.Close()
 	}
 	e.finish()
-	e.recycle()
+	e.body.frameBody = nil
+	streamedRequestPool.Put(request)
 }

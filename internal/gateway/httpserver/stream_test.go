@@ -263,7 +263,7 @@ func TestStreamHasCreditForTheConcurrencyOfARestore(t *testing.T) {
 func TestStreamWithOnlyServerErrorsIsDrained(t *testing.T) {
 	t.Parallel()
 	c := startHandler(t, func(exchange *Exchange) {
-		if exchange.SetStatusCode(http.StatusServiceUnavailable); exchange.streamed == nil {
+		if exchange.SetStatus(http.StatusServiceUnavailable); exchange.streamed == nil {
 			assert.NoError(t, exchange.SetStream(0))
 		}
 	}).openStream()

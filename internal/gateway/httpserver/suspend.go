@@ -5,13 +5,13 @@ import "github.com/corvane/certkv/internal/platform/eventloop"
 // Continuation is the rest of a handler that waits without a task. A stack and the messages of each waiting request
 // would not fit the CPU's cache.
 type Continuation interface {
-	// StartWait has resume run as a task once the wait has ended.
-	StartWait(resume func(*eventloop.Task))
-	// FinishRequest sets the response. The exchange has another Task, and no longer the request's header or target.
+	// StartWait has resume started on the loop once the wait has ended.
+	StartWait(resume eventloop.Work)
+	// FinishRequest sets the response. The exchange has another Task, and no longer the request's header.
 	FinishRequest(exchange *Exchange)
 }
 
-// Suspend makes the server pass the exchange to continuation when the handler returns. Of the response, only AddField lasts.
+// Suspend makes the server pass the exchange to continuation when the handler returns. Of the response, only the fields last.
 func (e *Exchange) Suspend(continuation Continuation) { e.continuation = continuation }
 
 // IsSuspended reports whether the handler has called Suspend.
@@ -24,23 +24,28 @@ func (e *Exchange) callHandler(headerErr error) (hasResponse bool) {
 	} else {
 		e.server.handler.ServeError(e, headerErr)
 	}
-	if e.trimRequestHeader(headerErr != nil); !e.IsSuspended() {
+	if e.releaseRequestHeader(headerErr != nil); !e.IsSuspended() {
 		return true
 	}
-	e.suspendedFields = append(e.suspendedFields[:0], e.fields...)
+	e.suspendedFields = append(e.suspendedFields[:0], e.fieldText...)
 	e.releaseMessages()
-	e.continuation.StartWait(e.resume)
+	e.continuation.StartWait((*resumedExchange)(e))
 	return false
 }
 
-func (e *Exchange) runContinuation(task *eventloop.Task) {
+// resumedExchange is an Exchange whose wait has ended.
+type resumedExchange Exchange
+
+// RunTask implements eventloop.Work.
+func (resumed *resumedExchange) RunTask(task *eventloop.Task) {
+	e := (*Exchange)(resumed)
 	continuation := e.continuation
 	e.Task, e.continuation = task, nil
 	if !e.IsBatched() && e.streamed == nil {
 		e.input.connection.Task = task
 	}
 	e.takeMessages()
-	e.fields = append(e.fields, e.suspendedFields...)
+	e.fieldText = append(e.fieldText, e.suspendedFields...)
 	switch continuation.FinishRequest(e); {
 	case e.streamed != nil:
 		e.finishStreamed()

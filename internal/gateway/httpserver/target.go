@@ -2,7 +2,9 @@ package httpserver
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http/httpguts"
@@ -27,23 +29,31 @@ func (m *messages) checkHost(host []byte) error {
 	return nil
 }
 
-func parseTarget(host, target []byte) (Target, error) {
-	if hasControl(target) || bytes.IndexByte(target, '\t') >= 0 {
-		return Target{}, fmt.Errorf("the request target %.200q contains a control character", target)
+func (t *Target) parse(host, text []byte) error {
+	if hasControl(text) || bytes.IndexByte(text, '\t') >= 0 {
+		return fmt.Errorf("the request target %.200q contains a control character", text)
 	}
-	target, _, hasFragment := bytes.Cut(target, []byte("#"))
-	path, query, hasQuery := bytes.Cut(target, []byte("?"))
-	hasEmptyQuery := hasQuery && len(bytes.Trim(query, "&")) == 0
-	if !bytes.HasPrefix(target, []byte("/")) {
-		absolute := new(fasthttp.URI)
-		err := absolute.Parse(host, target)
-		return Target{absolute.Host(), absolute.PathOriginal(), absolute.QueryString(), hasFragment, hasEmptyQuery}, err
+	text, fragment := cutAtByte(text, '#')
+	t.Path, t.Query = cutAtByte(slices.Clip(text), '?')
+	t.Host, t.HasFragment, t.HasEmptyQuery = host, fragment != nil, t.Query != nil && len(bytes.Trim(t.Query, "&")) == 0
+	if bytes.HasPrefix(text, []byte("/")) {
+		return nil
 	}
-	return Target{host, path[:len(path):len(path)], query, hasFragment, hasEmptyQuery}, nil
+	absolute := new(fasthttp.URI)
+	err := absolute.Parse(host, text)
+	t.Host, t.Path, t.Query = absolute.Host(), absolute.PathOriginal(), absolute.QueryString()
+	return err
 }
 
-// hasControl does not count a tab.
+// hasControl does not count a tab. It skips 8 bytes at a time up to the first control character or tab.
 func hasControl(text []byte) bool {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; len(text) >= 8; text = text[8:] {
+		// An ASCII byte borrows from its high bit only if it is less than what is subtracted.
+		if word := binary.LittleEndian.Uint64(text); ((word-' '*ones)|((word^0x7f*ones)-ones))&^word&highBits != 0 {
+			break
+		}
+	}
 	for _, character := range text {
 		if character < ' ' && character != '\t' || character == 0x7f {
 			return true

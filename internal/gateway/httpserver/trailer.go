@@ -2,8 +2,7 @@ package httpserver
 
 import (
 	"bytes"
-
-	"github.com/valyala/fasthttp"
+	"iter"
 
 	"github.com/corvane/certkv/internal/gateway/apierror"
 )
@@ -15,13 +14,19 @@ var WriteFields = []string{
 }
 
 // CheckTrailerAnnouncement also covers a request without a body, which is what nginx makes of an empty chunked one.
-func (e *Exchange) CheckTrailerAnnouncement() error { return checkTrailer(&e.Request.Header) }
+func (e *Exchange) CheckTrailerAnnouncement() error {
+	names := e.ListFields("Trailer")
+	if len(names) == 0 {
+		return nil
+	}
+	return checkTrailer(bytes.SplitSeq(bytes.Join(names, []byte(",")), []byte(",")))
+}
 
 // checkTrailer refuses WriteFields in a trailer. A header's announcement counts too, because a proxy may drop the trailer.
-func checkTrailer(header *fasthttp.RequestHeader) error {
-	for _, actual := range header.PeekTrailerKeys() {
+func checkTrailer(names iter.Seq[[]byte]) error {
+	for actual := range names {
 		for _, name := range WriteFields {
-			if bytes.EqualFold(actual, []byte(name)) {
+			if bytes.EqualFold(trimBlanks(actual), []byte(name)) {
 				return apierror.Invalidf("header_unsupported", "the request has %s as a trailer; expected it as a header", name)
 			}
 		}

@@ -29,7 +29,7 @@ type Lookup struct {
 
 	groupID     uint32
 	deadline    time.Time
-	resume      func(*eventloop.Task) // nil if a task waits for finished
+	resume      eventloop.Work // nil if a task waits for finished
 	encodedHead []byte
 	term        uint64 // that a quorum has confirmed, or 0
 	// timeMs and elapsedMs are the group's times at the lookup, or 0.
@@ -52,7 +52,7 @@ func (c *Client) RunLookup(task *eventloop.Task, lookup *Lookup, deadline time.T
 }
 
 // StartLookup is RunLookup without a waiting task. It starts resume once TakeResult may be called.
-func (c *Client) StartLookup(lookup *Lookup, deadline time.Time, resume func(*eventloop.Task)) {
+func (c *Client) StartLookup(lookup *Lookup, deadline time.Time, resume eventloop.Work) {
 	lookup.groupID, lookup.deadline, lookup.resume = c.Maps.Get().FindIndexGroup(lookup.IndexKey), deadline, resume
 	if c.congested.hasGroup(lookup.groupID) {
 		c.congestedLookups.Add(lookup)
@@ -158,7 +158,7 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	b.client.congested.recordLatency(b.groupID, time.Since(b.startedAt))
 	// A recent sample is kept, because this one has aged while its term was confirmed.
 	b.client.recordGroupTime(b.groupID, response.GetElapsedMs(), b.startedAt, time.Second)
-	keyIndex, continuations := 0, make([]func(*eventloop.Task), 0, len(b.lookups))
+	keyIndex, continuations := 0, make([]eventloop.Work, 0, len(b.lookups))
 	for _, item := range b.lookups {
 		item.LeaderID, item.timeMs, item.elapsedMs = b.leader.NodeID, response.GetTimeMs(), response.GetElapsedMs()
 		if item.err, item.term = err, response.GetTerm(); err == nil && item.IndexKey != nil {
@@ -174,5 +174,5 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 			continuations = append(continuations, item.resume)
 		}
 	}
-	b.client.Loop.Go(continuations...)
+	b.client.Loop.Start(continuations...)
 }

@@ -5,24 +5,32 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/gateway/tenants"
+	"github.com/corvane/certkv/internal/platform/bootclock"
 )
 
 // Authenticate returns what a tenant's, an edge or an admin token permits, and refuses a monitoring token.
 func (r *Request) Authenticate(token []byte) (clustermap.Grant, error) {
-	defer r.EndStage(StageAuthenticate)
-	if err := r.CheckDeadline(); err != nil {
+	r.updateDeadline()
+	local := bootclock.Read()
+	r.endStageAt(StageAuthenticate, local.Now)
+	if err := r.confirmValidityAt(local); err != nil {
 		return clustermap.Grant{}, err
+	} else if len(token) == 0 {
+		return clustermap.Grant{}, tenants.ErrTokenMissing
 	}
-	grant, err := r.admitter.Directory.Authenticate(r.Task, token, r.StartedAt, r.Deadline)
-	if grant.IsMonitoring() {
-		return grant, tenants.CheckAdmin(grant)
+	r.tokenHash, r.hasToken, r.hasLateInput = clustermap.HashToken(token), true, false
+	var err error
+	if r.grant, r.isAuthenticated = r.admitter.Directory.FindConfirmedGrant(r.tokenHash, r.StartedAt); !r.isAuthenticated {
+		r.grant, err = r.admitter.Directory.Authenticate(r.Task, r.tokenHash, r.StartedAt, r.Deadline)
+		r.EndStage(StageAuthenticate)
 	}
-	if grant.IsAdmin() {
-		r.adminTokenID = grant.TokenID
+	if r.grant.IsMonitoring() {
+		err = tenants.CheckAdmin(r.grant)
 	}
-	r.grant, r.isAuthenticated = grant, err == nil
-	r.token, r.tokenDeadline = append(r.token[:0], token...), r.Deadline
-	return grant, err
+	if r.isAuthenticated = err == nil; r.isAuthenticated && r.grant.IsAdmin() {
+		r.adminTokenID = r.grant.TokenID
+	}
+	return r.grant, err
 }
 
 // SelectTenant follows Authenticate, for a request that names its tenant. An edge token then acts as that tenant's own.
@@ -47,16 +55,14 @@ func (r *Request) GetConfirmationEnd() time.Time { return r.admitter.Directory.G
 
 // ConfirmGrant repeats Authenticate if bytes of the request have arrived since. A slow body may outlast its token or tenant.
 func (r *Request) ConfirmGrant() error {
-	if len(r.token) == 0 || r.tokenDeadline.Equal(r.Deadline) {
+	if !r.hasToken || !r.hasLateInput {
 		return nil
 	}
-	grant, err := r.admitter.Directory.Authenticate(r.Task, r.token, time.Now(), r.Deadline)
+	grant, err := r.admitter.Directory.Authenticate(r.Task, r.tokenHash, time.Now(), r.Deadline)
 	if err == nil && grant.Tenant.ID == 0 && r.Tenant.ID != 0 {
 		_, err = r.FindTenantByID(r.Tenant.ID)
 	}
-	if err == nil {
-		r.tokenDeadline = r.Deadline
-	}
+	r.hasLateInput = err != nil
 	return err
 }
 
@@ -76,18 +82,18 @@ func (r *Request) ShareGrant(grant clustermap.Grant) *SharedGrant {
 func (r *Request) AcceptGrant(shared *SharedGrant) (clustermap.Grant, error) {
 	r.grant, r.isAuthenticated, r.adminTokenID = shared.grant, true, shared.adminTokenID
 	r.limitCallerDeadline(shared.callerDeadline)
-	return shared.grant, r.CheckDeadline()
+	return shared.grant, r.ConfirmValidity()
 }
 
 // AuthenticateOperator is Authenticate for routes that expose no keys. It accepts a monitoring token.
 func (r *Request) AuthenticateOperator(token []byte) (clustermap.Grant, error) {
-	if err := r.CheckDeadline(); err != nil {
+	if err := r.ConfirmValidity(); err != nil {
 		return clustermap.Grant{}, err
 	}
 	return r.admitter.Directory.AuthenticateOperator(r.Task, token, r.StartedAt, r.Deadline)
 }
 
-// CheckRevocation replaces CheckPause for an answer that needs no reply with a group's time, such as usage or metrics.
+// CheckRevocation replaces ConfirmNoPause for an answer that needs no reply with a group's time, such as usage or metrics.
 // It costs a round trip, and follows the read of the answer.
 func (r *Request) CheckRevocation(token []byte) error {
 	return r.admitter.Directory.CheckRevocation(r.Task, token)
@@ -101,7 +107,7 @@ func (r *Request) CanDelegateAuthentication(token []byte) bool {
 // FindTenant returns the active tenant that had name at some time during the call, or 404.
 func (r *Request) FindTenant(name string) (clustermap.Account, error) {
 	defer r.EndStage(StageAuthenticate)
-	if err := r.CheckDeadline(); err != nil { // The root group is not the cause of this timeout.
+	if err := r.ConfirmValidity(); err != nil { // The root group is not the cause of this timeout.
 		return clustermap.Account{}, err
 	}
 	return r.admitter.Directory.FindByName(r.Task, name, r.Deadline)
@@ -109,6 +115,9 @@ func (r *Request) FindTenant(name string) (clustermap.Account, error) {
 
 // FindTenantByID returns the active tenant with tenantID, or 401.
 func (r *Request) FindTenantByID(tenantID uint64) (clustermap.Account, error) {
+	if account, ok := r.admitter.Directory.GetTenants().FindAccount(tenantID); ok {
+		return account, nil
+	}
 	defer r.EndStage(StageAuthenticate)
 	return r.admitter.Directory.FindByID(r.Task, tenantID, r.Deadline)
 }

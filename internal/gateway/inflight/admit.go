@@ -18,8 +18,9 @@ func (r *Request) Admit(tenant clustermap.Account, key []byte, cost admission.Co
 	if err := r.checkRateLimit(); err != nil {
 		return err
 	}
-	r.indexKey = wire.AppendIndexKey(r.indexKey[:0], tenant.ID, key)
-	lane := admission.LaneID{GroupID: r.admitter.Maps.Get().FindIndexGroup(r.indexKey), IsWrite: cost >= admission.WriteCost}
+	var scratch [128]byte
+	indexKey := wire.AppendIndexKey(scratch[:0], tenant.ID, key)
+	lane := admission.LaneID{GroupID: r.admitter.Maps.Get().FindIndexGroup(indexKey), IsWrite: cost >= admission.WriteCost}
 	if err := r.waitToStart(lane); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (r *Request) RunConcurrently(timed Stage, count int, run func(worker *Reque
 	failures := make([]error, count)
 	work := func(worker *Request) {
 		for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
-			if time.Now().After(r.getWorkDeadline()) {
+			if r.checkDeadlines(time.Now()) != nil {
 				failures[index] = apierror.Unavailablef("key %d of %d was not started within %s or X-Timeout-Ms", index+1, count, limits.AnswerTimeout)
 			} else {
 				failures[index] = run(worker, index)

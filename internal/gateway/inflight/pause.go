@@ -14,19 +14,26 @@ const (
 )
 
 var (
-	// ErrPaused is the final refusal of CheckPause.
+	// ErrPaused is the final refusal of ConfirmNoPause.
 	ErrPaused = apierror.Errorf(apierror.KindUnavailable, "request_expired",
 		"the request did not take effect: the gateway's machine was suspended or paused after it arrived")
 	errAgeUnknown = apierror.Errorf(apierror.KindUnavailable, "request_expired",
 		"the request did not take effect: no control node that the gateway knew at its arrival has answered, so its age is unknown")
 )
 
-// CheckPause refuses a request that arrived before a pause of this machine, because its age and that of its token's
+// EndIndexCall ends StageIndex and calls ConfirmNoPause, with one reading of the clocks.
+func (r *Request) EndIndexCall() error {
+	local := bootclock.Read()
+	r.endStageAt(StageIndex, local.Now)
+	return r.confirmNoPauseAt(local)
+}
+
+// ConfirmNoPause refuses a request that arrived before a pause of this machine, because its age and that of its token's
 // confirmation are unknown. The reply of a control node may be the first evidence of the pause, so a read calls this
 // after that reply. It waits if a new group or a restarted node has answered, whose time has nothing to be compared with.
-func (r *Request) CheckPause() error { return r.checkPauseAt(bootclock.Read()) }
+func (r *Request) ConfirmNoPause() error { return r.confirmNoPauseAt(bootclock.Read()) }
 
-func (r *Request) checkPauseAt(local bootclock.Reading) error {
+func (r *Request) confirmNoPauseAt(local bootclock.Reading) error {
 	pauses, arrivedAt := &r.admitter.Router.Pauses, r.Deadline.Add(-limits.AnswerTimeout)
 	if r.StartedAt.Before(arrivedAt) {
 		arrivedAt = r.StartedAt

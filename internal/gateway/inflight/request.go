@@ -28,6 +28,9 @@ type Input interface {
 
 // Request is one request from Begin to Close. It belongs to one task at a time. A front end calls Authenticate or
 // AcceptGrant, and then Admit. Until both have succeeded, it passes the request to no reader or writer.
+//
+// A request has two deadlines: the gateway's, and its caller's if that has set a timeout. Of the methods that test
+// whether it may go on, those named Check never wait, and those named Confirm may wait for evidence from other nodes.
 type Request struct {
 	Task  *eventloop.Task
 	Input Input // nil for a part of a bulk request
@@ -44,15 +47,15 @@ type Request struct {
 	timing         timing
 	requestLease   fairshare.Lease
 	slot           admission.Slot
-	hasKey         bool
-	indexKey       []byte    // that selected the lane
 	callerDeadline time.Time // zero without SetTimeout
+	hasKey         bool
 
-	grant           clustermap.Grant // valid if isAuthenticated
 	isAuthenticated bool
-	adminTokenID    string    // empty for a tenant's own token
-	token           []byte    // that Authenticate checked
-	tokenDeadline   time.Time // Deadline at the last check of token
+	hasToken        bool             // Authenticate has set tokenHash.
+	hasLateInput    bool             // Bytes have arrived since the last check of the token.
+	grant           clustermap.Grant // valid if isAuthenticated
+	adminTokenID    string           // empty for a tenant's own token
+	tokenHash       clustermap.TokenHash
 }
 
 // Begin starts the timer of a request that the gateway noticed at startedAt. r is new or closed.
@@ -68,33 +71,44 @@ func (r *Request) Close() {
 	r.Reservation.Release()
 	r.requestLease.Release()
 	r.slot.Release()
-	r.Task, r.Input, r.isAuthenticated, r.adminTokenID, r.token = nil, nil, false, "", r.token[:0]
+	r.Task, r.Input, r.isAuthenticated, r.hasToken, r.adminTokenID = nil, nil, false, false, ""
 }
 
 // updateDeadline follows the reading of a request's body, which has its own timeout.
 func (r *Request) updateDeadline() {
 	if r.Input != nil {
-		r.Deadline = r.Input.GetArrivalTime().Add(limits.AnswerTimeout)
+		deadline := r.Input.GetArrivalTime().Add(limits.AnswerTimeout)
+		r.Deadline, r.hasLateInput = deadline, r.hasLateInput || !deadline.Equal(r.Deadline)
 	}
 }
 
-// CheckDeadline refuses a request whose client may have given up. A write may have been repeated and overwritten since.
-// It also calls ConfirmGrant, which may wait.
-func (r *Request) CheckDeadline() error {
+// ConfirmValidity precedes each step that may have an effect. It refuses a request whose client may have given up,
+// because a write may have been repeated and overwritten since, and one whose token is no longer valid.
+func (r *Request) ConfirmValidity() error {
 	r.updateDeadline()
-	local := bootclock.Read()
-	if excess := local.Now.Sub(r.Deadline); excess >= 0 {
+	return r.confirmValidityAt(bootclock.Read())
+}
+
+func (r *Request) confirmValidityAt(local bootclock.Reading) error {
+	if err := r.checkDeadlines(local.Now); err != nil {
+		return err
+	}
+	if err := r.confirmNoPauseAt(local); err != nil {
+		return err
+	}
+	return r.ConfirmGrant()
+}
+
+func (r *Request) checkDeadlines(now time.Time) error {
+	if excess := now.Sub(r.Deadline); excess >= 0 {
 		return apierror.Errorf(apierror.KindUnavailable, "request_expired",
 			"the request did not take effect: it waited up to %s in the gateway; the limit is %s",
 			(limits.AnswerTimeout + excess).Round(time.Millisecond), limits.AnswerTimeout)
 	}
-	if err := r.CheckTimeout(); err != nil {
-		return err
+	if !r.callerDeadline.IsZero() && !now.Before(r.callerDeadline) {
+		return errTimedOut
 	}
-	if err := r.checkPauseAt(local); err != nil {
-		return err
-	}
-	return r.ConfirmGrant()
+	return nil
 }
 
 // PrepareToProcess precedes a pass over byteCount bytes, which must not hold up other requests.

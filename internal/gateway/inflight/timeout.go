@@ -33,14 +33,6 @@ func (r *Request) hasShortTimeout() bool {
 	return !r.callerDeadline.IsZero() && r.callerDeadline.Before(r.Deadline)
 }
 
-// getWorkDeadline returns the time after which no wait continues and no attempt starts.
-func (r *Request) getWorkDeadline() time.Time {
-	if r.hasShortTimeout() {
-		return r.callerDeadline
-	}
-	return r.Deadline
-}
-
 // CheckTimeout refuses a request that has had no effect, if the timeout of SetTimeout has passed.
 func (r *Request) CheckTimeout() error {
 	if !r.callerDeadline.IsZero() && time.Until(r.callerDeadline) <= 0 {

@@ -38,8 +38,13 @@ type timing struct {
 }
 
 // EndStage assigns the time since the previous call.
-func (r *Request) EndStage(ended Stage) {
-	elapsed := time.Since(r.StartedAt)
+func (r *Request) EndStage(ended Stage) { r.endStageAfter(ended, time.Since(r.StartedAt)) }
+
+func (r *Request) endStageAt(ended Stage, now time.Time) {
+	r.endStageAfter(ended, now.Sub(r.StartedAt))
+}
+
+func (r *Request) endStageAfter(ended Stage, elapsed time.Duration) {
 	r.timing.stages[ended] += elapsed - r.timing.assigned
 	r.timing.assigned = elapsed
 }

@@ -68,7 +68,7 @@ func (r *Reader) readHeads(keys [][]byte, needsBarrier bool) (items []BulkItem, 
 		}
 		worker.lookup.NeedsBarrier = needsBarrier
 		worker.runLookup()
-		head, err := worker.takeHead(new(wire.Head))
+		head, err := worker.finishLookup(new(wire.Head))
 		if errors.Is(err, apierror.ErrNotFound) {
 			return nil
 		}

@@ -15,31 +15,23 @@ import (
 // routing.RetryDelay within those rounds.
 var fetchRounds = inflight.RetryPolicy{MaxCount: 5, BackoffStep: 8}
 
-// Continuation gets the result of a get, in the task that owns the request from then on.
-type Continuation func(*eventloop.Task, GetResult)
-
-// Get reads a key linearizably. It does not wait: a waiting get has no task, because thousands of stacks would not
-// fit the CPU's cache. So the caller gives up the request and get. continuation runs once, in another task, possibly
-// before Get returns.
-func (r *Reader) Get(get *GetRequest, continuation Continuation) {
-	if err := r.prepareLookup(get.Key); err != nil {
-		r.service.Loop.Go(func(task *eventloop.Task) {
-			r.request.Task = task
-			continuation(task, GetResult{Err: err})
-		})
-		return
-	}
-	r.get, r.continuation = get, continuation
-	r.service.index.StartLookup(&r.lookup, r.request.Deadline, r.resumeGet)
+// PrepareGet is the first of the three steps of a linearizable get. It authorizes get, which it does not keep.
+func (r *Reader) PrepareGet(get *GetRequest) error {
+	r.get = *get
+	r.get.Key = nil
+	return r.prepareLookup(get.Key)
 }
 
-// continueGet runs once the first attempt of the lookup has ended.
-func (r *Reader) continueGet(task *eventloop.Task) {
+// StartGet sends the lookup. It does not wait: a waiting get has no task, because thousands of stacks would not fit the
+// CPU's cache. So the caller gives up the request. resume is started once, possibly before StartGet returns, and calls FinishGet.
+func (r *Reader) StartGet(resume eventloop.Work) {
+	r.service.index.StartLookup(&r.lookup, r.request.Deadline, resume)
+}
+
+// FinishGet makes task the owner of the request. It waits only to repeat the lookup, or for a value that is neither
+// cached nor came with the head.
+func (r *Reader) FinishGet(task *eventloop.Task) GetResult {
 	r.request.Task = task
-	r.continuation(task, r.finishGet())
-}
-
-func (r *Reader) finishGet() GetResult {
 	var failedVersion uint64
 	var bodyErr error
 	for rounds := r.request.StartAttempts(fetchRounds); rounds.Next(); {
@@ -48,7 +40,7 @@ func (r *Reader) finishGet() GetResult {
 			r.lookup.NeedsBarrier = true
 			r.runLookup()
 		}
-		head, err := r.takeHead(&r.head)
+		head, err := r.finishLookup(&r.head)
 		if err != nil {
 			return GetResult{Err: err}
 		}
@@ -92,15 +84,13 @@ func (r *Reader) readValue(head *wire.Head, selected body.Range) (Value, error) 
 	return r.readBody(head, r.getValueCopies(), selected, &r.request.Reservation)
 }
 
-// GetAndWait is Get for a caller that keeps its task.
-func (r *Reader) GetAndWait(get GetRequest) (result GetResult) {
-	var finished eventloop.Event
-	task := r.request.Task
-	r.Get(&get, func(_ *eventloop.Task, received GetResult) {
-		result = received
-		finished.Set()
-	})
-	finished.Wait(task)
-	r.request.Task = task
-	return result
+// GetAndWait takes all three steps for a caller that keeps its task.
+func (r *Reader) GetAndWait(get GetRequest) GetResult {
+	if err := r.PrepareGet(&get); err != nil {
+		return GetResult{Err: err}
+	}
+	var answered eventloop.Event
+	r.StartGet(eventloop.WorkFunc(func(*eventloop.Task) { answered.Set() }))
+	answered.Wait(r.request.Task)
+	return r.FinishGet(r.request.Task)
 }

@@ -162,8 +162,7 @@ func (r *Reader) listSpan(start, end []byte, limit, pageBytes int) (response *wi
 		}
 		response, err = s.index.ListKeys(request.Task, call, request.Deadline)
 		lease.Release()
-		request.EndStage(inflight.StageIndex)
-		if err := request.CheckPause(); err != nil {
+		if err := request.EndIndexCall(); err != nil {
 			return nil, err
 		}
 		if err == nil && bytes.Compare(response.NextStart, start) > 0 {

@@ -20,7 +20,7 @@ func (r *Reader) GetHead(key []byte) (*wire.Head, error) {
 		return nil, err
 	}
 	r.runLookup()
-	return r.takeHead(&r.head)
+	return r.finishLookup(&r.head)
 }
 
 // prepareLookup precedes every read of a key.
@@ -38,18 +38,17 @@ func (r *Reader) runLookup() {
 	r.service.index.RunLookup(r.request.Task, &r.lookup, r.request.Deadline)
 }
 
-// takeHead follows the first attempt of a lookup, and repeats one that failed. It decodes the head into destination.
-func (r *Reader) takeHead(destination *wire.Head) (head *wire.Head, err error) {
+// finishLookup follows the first attempt of a lookup, and repeats one that failed. It decodes the head into destination.
+func (r *Reader) finishLookup(destination *wire.Head) (head *wire.Head, err error) {
 	request := r.request
 	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
 		if attempts.IsRetry() {
 			r.runLookup()
 		}
 		startOffset := request.GetAssignedTime()
-		request.EndStage(inflight.StageIndex)
 		var encoded []byte
 		encoded, err = r.lookup.TakeResult()
-		if err := request.CheckPause(); err != nil {
+		if err := request.EndIndexCall(); err != nil {
 			return nil, err
 		}
 		if err != nil {
@@ -75,8 +74,7 @@ func (r *Reader) FindHash(hash body.Hash) (head *wire.Head, err error) {
 	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
 		var encoded []byte
 		encoded, err = r.service.index.FindHash(request.Task, request.Tenant.ID, hash, request.Deadline)
-		request.EndStage(inflight.StageIndex)
-		if err := request.CheckPause(); err != nil {
+		if err := request.EndIndexCall(); err != nil {
 			return nil, err
 		}
 		if encoded != nil {

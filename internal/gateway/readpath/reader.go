@@ -4,8 +4,6 @@
 package readpath
 
 import (
-	"slices"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
@@ -19,7 +17,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/platform/buffer"
-	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // Service has what all readers of a gateway share. It is safe for concurrent use.
@@ -74,14 +71,12 @@ type Reader struct {
 	service *Service
 	request *inflight.Request
 
-	// These describe the get in progress.
-	get          *GetRequest
-	continuation Continuation
-	resumeGet    func(*eventloop.Task) // continueGet, bound once
-
+	get         GetRequest // that is in progress
 	lookup      indexclient.Lookup
+	shortKey    [64]byte           // holds lookup's key if that fits
 	cachedValue bodycache.KeyValue // of lookup's key
 	head        wire.Head
+	receiptIDs  [4]uint32 // holds those of head if they fit
 
 	loaded   []*loadedBody
 	download *Download
@@ -92,15 +87,15 @@ type Reader struct {
 // Begin attaches a new or closed Reader to request.
 func (r *Reader) Begin(service *Service, request *inflight.Request) {
 	r.service, r.request = service, request
-	if r.resumeGet == nil {
-		r.resumeGet = r.continueGet
+	if r.lookup.IndexKey == nil {
+		r.lookup.IndexKey, r.head.ReceiptNodeIds = r.shortKey[:0], r.receiptIDs[:0]
 	}
 }
 
 // Close releases everything that the reader has returned.
 func (r *Reader) Close() {
 	r.ReleaseBodies()
-	r.get, r.continuation, r.pageSize = nil, nil, 0
+	r.pageSize = 0
 	r.cachedValue, r.lookup.Value = bodycache.KeyValue{}, nil
 	resetHead(&r.head)
 }
@@ -110,7 +105,8 @@ func (r *Reader) ReleaseBodies() {
 	for _, loaded := range r.loaded {
 		r.service.loads.leave(loaded)
 	}
-	r.loaded = slices.Delete(r.loaded, 0, len(r.loaded))
+	clear(r.loaded)
+	r.loaded = r.loaded[:0]
 	if r.page != nil {
 		buffer.Put(r.page)
 		r.page = nil

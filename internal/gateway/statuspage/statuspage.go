@@ -40,8 +40,8 @@ func Serve(exchange *httpserver.Exchange, path []byte) error {
 		return err
 	}
 	exchange.SecurityPolicy = contentSecurityPolicy
-	exchange.SetStatusCode(http.StatusOK)
+	exchange.SetStatus(http.StatusOK)
 	exchange.SetContentType(file.contentType)
-	exchange.Response.SetBodyRaw(content)
+	exchange.SetBody(content)
 	return nil
 }

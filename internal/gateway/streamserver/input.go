@@ -30,7 +30,7 @@ type protocolError struct{ error }
 // inputState belongs to the reader.
 type inputState struct {
 	partialFrame []byte
-	starts       []func(*eventloop.Task)
+	starts       []eventloop.Work
 	// readAt and arrivalTime are those of the last bytes.
 	readAt, arrivalTime time.Time
 	pingedAt            time.Time
@@ -107,7 +107,7 @@ func (s *session) readArrivedInput() error {
 		}
 		rest, err := s.handleFrames(content[:length+count], arrivalTime)
 		if len(in.starts) > 0 {
-			s.server.loop.Go(in.starts...)
+			s.server.loop.Start(in.starts...)
 			in.starts = slices.Delete(in.starts, 0, len(in.starts))
 		}
 		if length = copy(content, rest); err != nil {
@@ -170,7 +170,7 @@ func (s *session) handleFrameLocked(frame stream.Frame) error {
 	case frame.Type == stream.TypeData:
 		return request.addDataLocked(frame)
 	case frame.Type == stream.TypeCredit:
-		s.output.GrantCredit(&request.transfer, frame)
+		s.output.GrantCredit(&request.getChunksLocked().transfer, frame)
 		s.wakeWriterLocked()
 	case frame.Type == stream.TypeReset:
 		request.cancelLocked()
@@ -190,7 +190,8 @@ func (s *session) openRequestLocked(frame stream.Frame) error {
 		s.addFrameLocked(stream.Frame{Type: stream.TypeReset, ID: frame.ID})
 		return nil
 	}
-	request := newRequest(s, frame, lease)
-	s.requests[frame.ID], s.input.starts = request, append(s.input.starts, request.start)
+	request := s.server.takeRequest()
+	request.open(s, frame, lease)
+	s.requests[frame.ID], s.input.starts = request, append(s.input.starts, request.Work)
 	return nil
 }

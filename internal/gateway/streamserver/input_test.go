@@ -34,12 +34,14 @@ func (s *session) takeFrames(t *testing.T) (frames []stream.Frame) {
 	return frames
 }
 
+func newRequest() *Request { return new(Request) }
+
 func newMessage(id uint32) stream.Frame {
 	return stream.Frame{Type: stream.TypeMessage, IsLast: true, ID: id}
 }
 
 func TestRequestsBehindAPauseAreOldUntilTheLatestPong(t *testing.T) {
-	s, now := newUnconnectedSession(New(nil, nil), 1), time.Now()
+	s, now := newUnconnectedSession(New(nil, newRequest), 1), time.Now()
 	pausedAt := now.Add(-time.Minute)
 	s.receiveFrame(t, newMessage(1), pausedAt)
 	s.receiveFrame(t, newMessage(2), now.Add(-2*minHoldBackTime))
@@ -54,7 +56,7 @@ func TestRequestsBehindAPauseAreOldUntilTheLatestPong(t *testing.T) {
 }
 
 func TestStreamsOfOneTenantLeaveMemoryForOthers(t *testing.T) {
-	server := New(nil, nil)
+	server := New(nil, newRequest)
 	server.requestMemory = fairshare.NewPool(100 * requestOverheadBytes)
 	countAccepted := func(shareID uint64, requestCount uint32) int {
 		s := newUnconnectedSession(server, shareID)
@@ -76,7 +78,7 @@ func TestStreamsOfOneTenantLeaveMemoryForOthers(t *testing.T) {
 
 func TestFailureDrainsOnlyAStreamWithoutSuccesses(t *testing.T) {
 	for _, hasSuccess := range []bool{false, true} {
-		s := newUnconnectedSession(New(nil, nil), 1)
+		s := newUnconnectedSession(New(nil, newRequest), 1)
 		s.receiveFrame(t, newMessage(1), promptArrival)
 		s.receiveFrame(t, newMessage(2), promptArrival)
 		other := s.requests[2]
@@ -88,7 +90,7 @@ func TestFailureDrainsOnlyAStreamWithoutSuccesses(t *testing.T) {
 }
 
 func TestPingsQueueOnePong(t *testing.T) {
-	s := newUnconnectedSession(New(nil, nil), 1)
+	s := newUnconnectedSession(New(nil, newRequest), 1)
 	for id := range uint32(1000) {
 		s.receiveFrame(t, stream.Frame{Type: stream.TypePing, ID: id}, promptArrival)
 	}
@@ -105,12 +107,12 @@ func FuzzHandleFrames(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		s := newUnconnectedSession(New(nil, nil), 1)
+		s := newUnconnectedSession(New(nil, newRequest), 1)
 		rest, _ := s.handleFrames(input, promptArrival)
 		require.Less(t, len(rest), stream.MaxFrameBytes)
 		require.Equal(t, requestCredit, len(s.requests)+s.credit)
 		for _, request := range s.requests {
-			require.Zero(t, request.body.Len(), "data was accepted without credit")
+			require.Zero(t, request.getChunksLocked().body.Len(), "data was accepted without credit")
 			request.Close()
 		}
 		releaseLeases(s.unsentLeases)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,56 +18,67 @@ const minFailureTime = 5 * time.Second
 
 var errCanceled = errors.New("the client has canceled the request")
 
-var requestPool = sync.Pool{New: func() any { return new(Request) }}
-
 // Request is an open request of a stream. It belongs to one task at a time, until Close.
 type Request struct {
+	// Work answers the request and closes it, in its task or a later one.
+	Work eventloop.Work
 	// Frame is the request's first frame.
 	Frame stream.Frame
 	// StartedAt is when the server read Frame.
 	StartedAt time.Time
-	// IsSuccessful is for the handler to set if the response shows that the gateway reaches the cluster.
+	// IsSuccessful is for Work to set if the response shows that the gateway reaches the cluster.
 	IsSuccessful bool
 
+	isCanceled  atomic.Bool
 	session     *session
-	content     []byte // of Frame; from buffer.Get
 	arrivalTime time.Time
 	lease       fairshare.Lease
-	windowLease fairshare.Lease
-	windowBytes int // 0 until the first ReadBody
-	isCanceled  atomic.Bool
+	// The session's mutex guards these.
+	waiter *eventloop.Task
+	chunks *chunkState // nil while each body is in one frame
 
-	start      func(*eventloop.Task) // runHandler, bound once
-	onProgress func()                // recordProgressLocked, bound once
+	// Frame refers to shortContent, or to content if it does not fit.
+	content      []byte // from buffer.Get
+	shortContent [256]byte
+}
+
+// chunkState is what a request needs for a body in data frames. The session's mutex guards it.
+type chunkState struct {
 	// signal wakes a task that waits outside of the loop.
 	signal chan struct{}
 
-	// The session's mutex guards these.
-	waiter *eventloop.Task
-	body   stream.ReceiveQueue
+	body        stream.ReceiveQueue
+	windowLease fairshare.Lease
+	windowBytes int // 0 until the first ReadBody
 	// maxWait is the longest that a part of the body has waited for this process.
-	maxWait      time.Duration
-	unreadSince  time.Time
+	maxWait     time.Duration
+	unreadSince time.Time
+
 	transfer     stream.Transfer
 	progressedAt time.Time // of transfer
 	isAnswered   bool      // The first frame of the response is queued.
 }
 
-func newRequest(s *session, frame stream.Frame, lease fairshare.Lease) *Request {
-	r := requestPool.Get().(*Request)
-	if r.start == nil {
-		r.start, r.onProgress, r.signal = r.runHandler, r.recordProgressLocked, make(chan struct{}, 1)
+func (r *Request) open(s *session, frame stream.Frame, lease fairshare.Lease) {
+	content, headerSize := r.shortContent[:0], len(frame.Header)
+	if size := headerSize + len(frame.Body); size > len(r.shortContent) {
+		r.content = buffer.Get(size)
+		content = r.content[:0]
 	}
-	headerSize := len(frame.Header)
-	r.content = append(buffer.GetCopy(frame.Header, headerSize+len(frame.Body)), frame.Body...)
-	frame.Header, frame.Body = r.content[:headerSize:headerSize], r.content[headerSize:]
+	content = append(append(content, frame.Header...), frame.Body...)
+	frame.Header, frame.Body = content[:headerSize:headerSize], content[headerSize:]
 	r.Frame, r.StartedAt, r.session, r.arrivalTime, r.lease = frame, s.input.readAt, s, s.input.getArrivalTime(), lease
-	r.body.IsComplete, r.maxWait = frame.IsLast, r.StartedAt.Sub(r.arrivalTime)
-	r.transfer = stream.Transfer{ID: frame.ID, Credit: stream.InitialResponseCredit, OnProgress: r.onProgress}
-	return r
 }
 
-func (r *Request) runHandler(task *eventloop.Task) { r.session.server.handler(task, r) }
+func (r *Request) getChunksLocked() *chunkState {
+	if r.chunks == nil {
+		r.chunks = &chunkState{
+			signal: make(chan struct{}, 1), body: stream.ReceiveQueue{IsComplete: r.Frame.IsLast}, maxWait: r.StartedAt.Sub(r.arrivalTime),
+			transfer: stream.Transfer{ID: r.Frame.ID, Credit: stream.InitialResponseCredit, OnProgress: r.recordProgressLocked},
+		}
+	}
+	return r.chunks
+}
 
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
 func (r *Request) GetArrivalTime() time.Time { return r.arrivalTime }
@@ -95,7 +105,9 @@ func (r *Request) DrainFailingStream() {
 
 func (r *Request) cancelLocked() {
 	r.isCanceled.Store(true)
-	r.session.output.RemoveTransfer(&r.transfer)
+	if r.chunks != nil {
+		r.session.output.RemoveTransfer(&r.chunks.transfer)
+	}
 	r.wakeLocked()
 }
 
@@ -103,15 +115,18 @@ func (r *Request) wakeLocked() {
 	if r.waiter != nil {
 		r.waiter.Wake()
 	}
+	if r.chunks == nil {
+		return
+	}
 	select {
-	case r.signal <- struct{}{}:
+	case r.chunks.signal <- struct{}{}:
 	default:
 	}
 }
 
 // waitLocked releases the session's mutex until isDone, the cancellation or deadline. A detached task stays detached.
 func (r *Request) waitLocked(task *eventloop.Task, deadline time.Time, isDone func() bool) error {
-	mutex := &r.session.mutex
+	mutex, chunks := &r.session.mutex, r.chunks
 	for !r.isCanceled.Load() && !isDone() {
 		timeout := time.Until(deadline)
 		if timeout <= 0 {
@@ -121,11 +136,11 @@ func (r *Request) waitLocked(task *eventloop.Task, deadline time.Time, isDone fu
 		mutex.Unlock()
 		if task.IsDetached() {
 			select {
-			case <-r.signal:
+			case <-chunks.signal:
 			case <-time.After(timeout):
 			}
 		} else {
-			task.WaitUntil(deadline, r.takeSignal)
+			task.WaitUntil(deadline, chunks.takeSignal)
 		}
 		mutex.Lock()
 	}
@@ -135,9 +150,9 @@ func (r *Request) waitLocked(task *eventloop.Task, deadline time.Time, isDone fu
 	return nil
 }
 
-func (r *Request) takeSignal() bool {
+func (c *chunkState) takeSignal() bool {
 	select {
-	case <-r.signal:
+	case <-c.signal:
 		return true
 	default:
 		return false
@@ -145,38 +160,40 @@ func (r *Request) takeSignal() bool {
 }
 
 func (r *Request) addDataLocked(frame stream.Frame) error {
-	if r.body.Len() == 0 {
-		r.unreadSince = r.session.input.getArrivalTime()
+	c := r.getChunksLocked()
+	if c.body.Len() == 0 {
+		c.unreadSince = r.session.input.getArrivalTime()
 	}
 	defer r.wakeLocked()
-	return r.body.AddData(frame)
+	return c.body.AddData(frame)
 }
 
 // ReadBody returns the bytes that follow Frame.Body, and io.EOF with the last ones. Its first call grants the credit
 // for them, so the client sends nothing more of a request that is refused.
 func (r *Request) ReadBody(task *eventloop.Task, destination []byte, deadline time.Time) (int, error) {
 	s := r.session
-	if r.windowBytes == 0 {
-		r.windowBytes = narrowWindowBytes
-		if lease, ok := s.server.windowMemory.TryAcquire(s.shareID, wideWindowBytes); ok {
-			r.windowLease, r.windowBytes = lease, wideWindowBytes
-		}
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	freeBytes := r.windowBytes - r.body.Len() - r.body.Credit
-	if freeBytes >= r.windowBytes/4 && !r.body.IsComplete && !r.isCanceled.Load() {
-		r.body.Credit += freeBytes
+	c := r.getChunksLocked()
+	if c.windowBytes == 0 {
+		c.windowBytes = narrowWindowBytes
+		if lease, ok := s.server.windowMemory.TryAcquire(s.shareID, wideWindowBytes); ok {
+			c.windowLease, c.windowBytes = lease, wideWindowBytes
+		}
+	}
+	freeBytes := c.windowBytes - c.body.Len() - c.body.Credit
+	if freeBytes >= c.windowBytes/4 && !c.body.IsComplete && !r.isCanceled.Load() {
+		c.body.Credit += freeBytes
 		s.output.AddCredit(r.Frame.ID, freeBytes)
 		s.wakeWriterLocked()
 	}
-	if err := r.waitLocked(task, deadline, func() bool { return r.body.Len() > 0 || r.body.IsComplete }); err != nil {
+	if err := r.waitLocked(task, deadline, func() bool { return c.body.Len() > 0 || c.body.IsComplete }); err != nil {
 		return 0, err
 	}
-	count, now := r.body.MoveTo(destination), time.Now()
-	r.maxWait = max(r.maxWait, now.Sub(r.unreadSince))
-	if r.arrivalTime = now.Add(-r.maxWait); r.body.Len() == 0 && r.body.IsComplete {
-		r.windowLease.Release()
+	count, now := c.body.MoveTo(destination), time.Now()
+	c.maxWait = max(c.maxWait, now.Sub(c.unreadSince))
+	if r.arrivalTime = now.Add(-c.maxWait); c.body.Len() == 0 && c.body.IsComplete {
+		c.windowLease.Release()
 		return count, io.EOF
 	}
 	return count, nil
@@ -190,9 +207,14 @@ func (r *Request) Close() {
 
 func (r *Request) closeAndUnlock() {
 	s := r.session
-	// A reset without a response would state that the request had no effect.
-	if s.output.RemoveTransfer(&r.transfer); r.isAnswered && r.transfer.RemainingBytes > 0 && !r.isCanceled.Load() {
-		s.output.AddFrame(stream.Frame{Type: stream.TypeReset, ID: r.Frame.ID})
+	if c := r.chunks; c != nil {
+		s.output.RemoveTransfer(&c.transfer)
+		// A reset without a response would state that the request had no effect.
+		if c.isAnswered && c.transfer.RemainingBytes > 0 && !r.isCanceled.Load() {
+			s.output.AddFrame(stream.Frame{Type: stream.TypeReset, ID: r.Frame.ID})
+		}
+		c.windowLease.Release()
+		c.body.Reset()
 	}
 	if r.IsSuccessful && r.StartedAt.After(s.succeededAt) {
 		s.succeededAt = r.StartedAt
@@ -204,11 +226,11 @@ func (r *Request) closeAndUnlock() {
 	s.recordIdlenessLocked()
 	s.mutex.Unlock()
 
-	r.windowLease.Release()
-	r.body.Reset()
-	buffer.Put(r.content)
-	r.Frame, r.session, r.content, r.waiter, r.windowBytes = stream.Frame{}, nil, nil, nil, 0
-	r.IsSuccessful, r.isAnswered = false, false
-	r.isCanceled.Store(false)
-	requestPool.Put(r)
+	if r.content != nil {
+		buffer.Put(r.content)
+	}
+	r.Frame, r.session, r.content, r.waiter, r.chunks, r.IsSuccessful = stream.Frame{}, nil, nil, nil, nil, false
+	if r.isCanceled.Load() {
+		r.isCanceled.Store(false)
+	}
 }

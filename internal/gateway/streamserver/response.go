@@ -43,7 +43,8 @@ func (r *Request) StartResponse(task *eventloop.Task, header []byte, bodySize in
 	s := r.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.isAnswered, r.transfer.RemainingBytes, r.progressedAt = true, bodySize, time.Now()
+	c := r.getChunksLocked()
+	c.isAnswered, c.transfer.RemainingBytes, c.progressedAt = true, bodySize, time.Now()
 	if !r.isCanceled.Load() {
 		s.addFrameLocked(stream.Frame{Type: stream.TypeMessage, IsLast: bodySize == 0, ID: r.Frame.ID, Header: header})
 	}
@@ -51,7 +52,7 @@ func (r *Request) StartResponse(task *eventloop.Task, header []byte, bodySize in
 }
 
 func (r *Request) recordProgressLocked() {
-	if r.progressedAt = time.Now(); len(r.transfer.Data) == 0 {
+	if r.chunks.progressedAt = time.Now(); len(r.chunks.transfer.Data) == 0 {
 		r.wakeLocked()
 	}
 }
@@ -80,12 +81,12 @@ func (w BodyWriter) WriteUntil(data []byte, deadline time.Time) (int, error) {
 	if r.isCanceled.Load() {
 		return 0, errCanceled
 	}
-	transfer, remainingBytes := &r.transfer, r.transfer.RemainingBytes
+	transfer, remainingBytes := &r.chunks.transfer, r.chunks.transfer.RemainingBytes
 	transfer.Data = data
 	s.output.AddTransfer(transfer)
 	s.wakeWriterLocked()
 	err := r.waitLocked(w.task, deadline, func() bool { return len(transfer.Data) == 0 })
-	if s.output.RemoveTransfer(transfer) > 0 && transfer.Credit == 0 && time.Since(r.progressedAt) > creditTimeout {
+	if s.output.RemoveTransfer(transfer) > 0 && transfer.Credit == 0 && time.Since(r.chunks.progressedAt) > creditTimeout {
 		err = errNoCredit
 	}
 	return remainingBytes - transfer.RemainingBytes, err

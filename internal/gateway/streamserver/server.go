@@ -25,13 +25,10 @@ const (
 	narrowWindowBytes    = 16 << 10
 )
 
-// Handler answers a request and closes it, in the given task or a later one.
-type Handler func(*eventloop.Task, *Request)
-
 // Server has the streams of one listener. It is safe for concurrent use.
 type Server struct {
 	loop                        *eventloop.Loop
-	handler                     Handler
+	takeRequest                 func() *Request
 	requestMemory, windowMemory *fairshare.Pool
 
 	mutex      sync.Mutex
@@ -39,10 +36,10 @@ type Server struct {
 	isDraining bool
 }
 
-// New returns a server without streams.
-func New(loop *eventloop.Loop, handler Handler) *Server {
+// New returns a server without streams. takeRequest returns a new or closed Request that has its Work.
+func New(loop *eventloop.Loop, takeRequest func() *Request) *Server {
 	return &Server{
-		loop: loop, handler: handler, sessions: map[*session]struct{}{},
+		loop: loop, takeRequest: takeRequest, sessions: map[*session]struct{}{},
 		requestMemory: fairshare.NewPool(requestMemoryBytes), windowMemory: fairshare.NewPool(windowMemoryBytes),
 	}
 }

@@ -10,24 +10,28 @@ import (
 
 const revocationCheckTimeout = time.Second
 
-var errTokenInvalid = apierror.Errorf(apierror.KindUnauthenticated, "token_invalid", "the token in the Authorization header is not valid")
+var (
+	// ErrTokenMissing refuses a request without a token.
+	ErrTokenMissing = apierror.Errorf(apierror.KindUnauthenticated, "token_missing", "the Authorization header has no Bearer token")
+	errTokenInvalid = apierror.Errorf(apierror.KindUnauthenticated, "token_invalid", "the token in the Authorization header is not valid")
+)
 
-// Authenticate returns what token permits. It answers 401 only if the root group confirms that the token
-// is unknown, so a new token works at once.
-func (d *Directory) Authenticate(task *eventloop.Task, token []byte, now, deadline time.Time) (clustermap.Grant, error) {
-	if len(token) == 0 {
-		return clustermap.Grant{}, apierror.Errorf(apierror.KindUnauthenticated, "token_missing", "the Authorization header has no Bearer token")
+// FindConfirmedGrant reports false if the token needs Authenticate, which may wait.
+func (d *Directory) FindConfirmedGrant(hash clustermap.TokenHash, now time.Time) (clustermap.Grant, bool) {
+	if !d.isConfirmed(now) {
+		return clustermap.Grant{}, false
 	}
-	hash, isConfirmed := clustermap.HashToken(token), d.isConfirmed(now)
-	grant, isKnown := d.tenants.FindGrant(hash)
+	return d.tenants.FindGrant(hash)
+}
+
+// Authenticate returns what the token with hash permits. It answers 401 only if the root group confirms that the token
+// is unknown, so a new token works at once.
+func (d *Directory) Authenticate(task *eventloop.Task, hash clustermap.TokenHash, now, deadline time.Time) (clustermap.Grant, error) {
 	var err error
-	switch {
-	case !isKnown:
-		err = d.Refresh(task, deadline)
-	case !isConfirmed:
+	if _, isKnown := d.tenants.FindGrant(hash); isKnown {
 		err = d.waitForConfirmation(task, now)
-	default:
-		return grant, nil
+	} else {
+		err = d.Refresh(task, deadline)
 	}
 	if err != nil {
 		return clustermap.Grant{}, err
@@ -55,11 +59,15 @@ func (d *Directory) CheckRevocation(task *eventloop.Task, token []byte) error {
 // AuthenticateOperator is Authenticate for routes that expose no keys. Any control node may vouch for the
 // token, because diagnosing and repairing a cluster without a majority needs these routes.
 func (d *Directory) AuthenticateOperator(task *eventloop.Task, token []byte, now, deadline time.Time) (clustermap.Grant, error) {
-	grant, isKnown := d.tenants.FindGrant(clustermap.HashToken(token))
+	if len(token) == 0 {
+		return clustermap.Grant{}, ErrTokenMissing
+	}
+	hash := clustermap.HashToken(token)
+	grant, isKnown := d.tenants.FindGrant(hash)
 	if isKnown && d.isRecent(&d.nodeContactAt, maxControlSilence, now) {
 		return grant, nil
 	}
-	return d.Authenticate(task, token, now, deadline)
+	return d.Authenticate(task, hash, now, deadline)
 }
 
 // CheckAdmin refuses every other kind of token.

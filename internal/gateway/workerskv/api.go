@@ -122,7 +122,7 @@ func getToken(exchange *httpserver.Exchange) []byte {
 	token := httpio.GetBearerToken(exchange)
 	for _, name := range [...]string{"X-Auth-Key", "X-Auth-User-Service-Key"} {
 		if len(token) == 0 {
-			token = exchange.Request.Header.Peek(name)
+			token = exchange.GetField(name)
 		}
 	}
 	return token

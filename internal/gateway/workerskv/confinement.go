@@ -21,7 +21,7 @@ const (
 
 // RefuseSDK is for the paths outside PathPrefix, which only a rewritten key makes an SDK request.
 func RefuseSDK(exchange *httpserver.Exchange) error {
-	if len(exchange.Request.Header.Peek(sdkLanguageHeader)) == 0 {
+	if len(exchange.GetField(sdkLanguageHeader)) == 0 {
 		return nil
 	}
 	return apierror.Invalidf("path_unknown", "the request has %s, but path %.200q is outside the Workers KV API; percent-encode the key",
@@ -30,11 +30,11 @@ func RefuseSDK(exchange *httpserver.Exchange) error {
 
 // mayHaveUnescapedKey holds for every SDK except those that are tested to escape keys: the npm package from version 7.
 func (r *request) mayHaveUnescapedKey() bool {
-	language := r.Request.Header.Peek(sdkLanguageHeader)
+	language := r.GetField(sdkLanguageHeader)
 	if string(language) != "js" {
 		return len(language) > 0
 	}
-	majorText, _, _ := bytes.Cut(r.Request.Header.Peek("X-Stainless-Package-Version"), []byte("."))
+	majorText, _, _ := bytes.Cut(r.GetField("X-Stainless-Package-Version"), []byte("."))
 	majorVersion, err := strconv.Atoi(string(majorText))
 	return err != nil || majorVersion < 7
 }
@@ -42,7 +42,7 @@ func (r *request) mayHaveUnescapedKey() bool {
 // checkConfinement refuses a request whose path may differ from the route or the namespace that its caller named.
 func (r *request) checkConfinement() error {
 	// The calls that take a key send no POST and no JSON, so they cannot be the origin of such a request.
-	hasJSON := bytes.HasPrefix(r.Request.Header.ContentType(), []byte("application/json"))
+	hasJSON := bytes.HasPrefix(r.GetContentType(), []byte("application/json"))
 	isSuspect := r.mayHaveUnescapedKey() && !r.IsPost() && (!hasJSON || !r.IsPut() || r.route.resource == resourceValue)
 	if isSuspect && r.IsGet() {
 		if err := r.checkAcceptedType(); err != nil {
@@ -50,7 +50,7 @@ func (r *request) checkConfinement() error {
 		}
 	}
 	// A tenant's token changes only the keys of its own namespace.
-	actual := r.Request.Header.Peek(scopeHeader)
+	actual := r.GetField(scopeHeader)
 	if len(actual) == 0 && (!isSuspect || !r.grant.IsAdmin()) {
 		return nil
 	}
@@ -71,7 +71,7 @@ func (r *request) checkAcceptedType() error {
 	if r.route.resource == resourceValue {
 		otherRoutesType = "application/json"
 	}
-	if string(r.Request.Header.Peek("Accept")) != otherRoutesType {
+	if string(r.GetField("Accept")) != otherRoutesType {
 		return nil
 	}
 	return apierror.Invalidf("key_invalid", "Accept is %s, which path %.200q does not return; percent-encode the key", otherRoutesType, r.Target.Path)

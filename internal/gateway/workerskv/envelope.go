@@ -54,15 +54,14 @@ func writeSuccess(exchange *httpserver.Exchange, result, resultInfo any, notices
 	})
 }
 
-// startSuccess starts a response to which the caller appends the result and a closing brace.
-func startSuccess(exchange *httpserver.Exchange) {
+// startSuccess returns the start of a body, to which the caller appends the result and a closing brace.
+func startSuccess(exchange *httpserver.Exchange) []byte {
 	exchange.SetContentType(httpio.JSONContentType)
-	exchange.SetBodyString(successPrefix)
+	return []byte(successPrefix)
 }
 
 func writeEmptySuccess(exchange *httpserver.Exchange) {
-	startSuccess(exchange)
-	exchange.Response.AppendBodyString("{}}")
+	exchange.SetBody(append(startSuccess(exchange), "{}}"...))
 }
 
 func writeFailure(exchange *httpserver.Exchange, err error, result any) {
@@ -72,7 +71,6 @@ func writeFailure(exchange *httpserver.Exchange, err error, result any) {
 		code = codeGeneric
 	}
 	status := httpio.GetStatus(failure)
-	exchange.ResetBody()
 	httpio.SetFailureStatus(exchange, status)
 	_ = httpio.WriteJSON(exchange, status, envelope{Errors: []errorInfo{{code, failure.Message}}, Messages: []errorInfo{}, Result: result}) // strings and numbers always encode
 }

@@ -63,10 +63,10 @@ func (r *request) hashCall() uint64 {
 	if !ok {
 		return 0
 	}
-	header := &r.Request.Header
+	header := &r.RequestHeader
 	var hashes [7]uint64
 	for index, part := range [len(hashes)][]byte{
-		r.token, r.Method(), r.RequestURI(), header.ContentType(), header.Peek("If-Match"), header.Peek("If-None-Match"), content,
+		r.token, r.Method, r.URI, header.GetContentType(), header.GetField("If-Match"), header.GetField("If-None-Match"), content,
 	} {
 		hashes[index] = maphash.Bytes(answeredCalls.seed, part)
 	}
@@ -75,7 +75,7 @@ func (r *request) hashCall() uint64 {
 
 // identifyAttempt reads the header in which Cloudflare's SDKs count their retries, and sets callHash.
 func (r *request) identifyAttempt() writepath.ClientAttempt {
-	retryCount := string(r.Request.Header.Peek("X-Stainless-Retry-Count"))
+	retryCount := string(r.GetField("X-Stainless-Retry-Count"))
 	if retryCount == "" || r.getKind() != inflight.KindWrite {
 		return writepath.AttemptUnmarked
 	}
@@ -91,7 +91,7 @@ func (r *request) identifyAttempt() writepath.ClientAttempt {
 // convertRetryRefusal hides a refusal that an earlier attempt of the same call, or its delay, may have caused, because
 // the caller would take it to mean that the call had no effect. With an Idempotency-Key, a retry gets the first result.
 func (r *request) convertRetryRefusal(err error) error {
-	if r.attempt != writepath.AttemptRetry || len(r.Request.Header.Peek("Idempotency-Key")) != 0 {
+	if r.attempt != writepath.AttemptRetry || len(r.GetField("Idempotency-Key")) != 0 {
 		return err
 	}
 	switch apierror.Classify(err).Code {

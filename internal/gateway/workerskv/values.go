@@ -3,7 +3,6 @@ package workerskv
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"strconv"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -29,10 +28,10 @@ func (r *request) decodeKey() ([]byte, error) {
 
 func (r *request) getValue() error {
 	key, err := r.decodeKey()
-	if err == nil {
-		httpio.StartGet(r.Exchange, httpio.Get{Operation: r.operation, Request: readpath.GetRequest{Key: key}, Respond: respondToGet})
+	if err != nil {
+		return err
 	}
-	return err
+	return httpio.StartGet(r.Exchange, &readpath.GetRequest{Key: key}, &httpio.Get{Respond: respondToGet})
 }
 
 func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
@@ -58,8 +57,7 @@ func (r *request) getMetadata() error {
 	if err != nil {
 		return err
 	}
-	startSuccess(r.Exchange)
-	r.Response.AppendBody(append(httpio.AppendJSONOrNull(nil, head.Metadata), '}'))
+	r.SetBody(append(httpio.AppendJSONOrNull(startSuccess(r.Exchange), head.Metadata), '}'))
 	return nil
 }
 
@@ -70,13 +68,13 @@ func (r *request) putValue() error {
 	}
 	key, keyErr := r.decodeKey()
 	attributes, expiryErr := r.parseExpiry()
-	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
+	options, optionsErr := httpio.ParseWriteOptions(&r.RequestHeader)
 	// Whatever can be refused without the value is refused before it takes memory.
 	if err := cmp.Or(keyErr, expiryErr, optionsErr, writer.CheckQuota(options)); err != nil {
 		return err
 	}
 	var upload *writepath.Upload
-	if contentType := r.Request.Header.ContentType(); bytes.EqualFold(contentType[:min(len(contentType), len(formType))], []byte(formType)) {
+	if contentType := r.GetContentType(); bytes.EqualFold(contentType[:min(len(contentType), len(formType))], []byte(formType)) {
 		upload, attributes.Metadata, err = r.readForm(writer, string(contentType))
 	} else {
 		upload, err = writer.ReadValue(r.GetBody())
@@ -113,7 +111,7 @@ func (r *request) deleteValue() error {
 		return err
 	}
 	key, keyErr := r.decodeKey()
-	options, optionsErr := httpio.ParseWriteOptions(&r.Request.Header)
+	options, optionsErr := httpio.ParseWriteOptions(&r.RequestHeader)
 	if err := cmp.Or(keyErr, optionsErr); err != nil {
 		return err
 	}
@@ -131,8 +129,7 @@ func (r *request) listKeys() error {
 	if err != nil {
 		return err
 	}
-	startSuccess(r.Exchange)
-	page, keyCount := append(slices.Clone(r.Response.Body()), '['), 0
+	page, keyCount := append(startSuccess(r.Exchange), '['), 0
 	cursor, err := r.operation.Reader.List(listQuery, func(entry wire.ListEntry) {
 		page = append(httpio.AppendJSONSeparator(r.operation.Reader.GrowPage(page, listQuery.Limit)), `{"name":`...)
 		page = appendExpiration(httpio.AppendJSONString(page, entry.GetKey()), entry.GetExpiresAtMs())
@@ -143,7 +140,7 @@ func (r *request) listKeys() error {
 		keyCount++
 	})
 	// Version 5 of the cloudflare npm package reads cursors.after instead of cursor.
-	r.Response.SetBodyRaw(append(page, `],"result_info":{"count":`+strconv.Itoa(keyCount)+`,"cursor":"`+cursor+`","cursors":{"after":"`+cursor+`"}}}`...))
+	r.SetBody(append(page, `],"result_info":{"count":`+strconv.Itoa(keyCount)+`,"cursor":"`+cursor+`","cursors":{"after":"`+cursor+`"}}}`...))
 	return err
 }
 

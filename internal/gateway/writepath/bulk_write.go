@@ -45,7 +45,7 @@ func (w *Writer) WriteMany(writes []BulkWrite) error {
 		}
 	}
 	w.request.ChargeRequests(len(writes) - 1)
-	if err := w.request.CheckDeadline(); err != nil {
+	if err := w.request.ConfirmValidity(); err != nil {
 		return err
 	}
 	if err := w.checkEarliestExpiry(writes); err != nil {

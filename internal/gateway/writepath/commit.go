@@ -76,12 +76,12 @@ func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err er
 		if pending.Identity.Fingerprint == 0 { // Without an Idempotency-Key, no result is stored for it.
 			return nil, pending.refusal
 		}
-		if err := request.CheckDeadline(); err != nil { // Only one call may end after the deadline.
+		if err := request.ConfirmValidity(); err != nil { // Only one call may end after the deadline.
 			return nil, err
 		}
 	}
 	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
-		if attempts.IsRetry() && request.CheckDeadline() != nil {
+		if attempts.IsRetry() && request.ConfirmValidity() != nil {
 			break
 		}
 		startOffset := request.GetAssignedTime()
@@ -128,7 +128,7 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		pending.mutation.GetPut().ReceiptEpoch = pending.certification.Epoch
 	}
 
-	if err := request.CheckDeadline(); err != nil { // This process may have been paused while the group's elapsed time stood still.
+	if err := request.ConfirmValidity(); err != nil { // This process may have been paused while the group's elapsed time stood still.
 		return err
 	}
 	err = s.index.Commit(request.Task, &pending.Commit, request.Deadline)
@@ -148,7 +148,7 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 // one.
 func (w *Writer) cancelUnansweredAttempts(pending *pendingWrite) (isCanceled bool) {
 	groupID := pending.Deadline.GroupId
-	if groupID == pending.GroupID || groupID == noGroupID || w.request.CheckDeadline() != nil {
+	if groupID == pending.GroupID || groupID == noGroupID || w.request.ConfirmValidity() != nil {
 		return false
 	}
 	cancellation := &indexclient.Commit{GroupID: groupID}

@@ -121,7 +121,7 @@ func restrictToVersion(condition *wire.Condition, version uint64) *wire.Conditio
 
 func (w *Writer) fetchSource(head *wire.Head) (*Upload, error) {
 	data, err := w.reader.CloneBody(head)
-	if err := cmp.Or(err, w.request.CheckDeadline()); err != nil {
+	if err := cmp.Or(err, w.request.ConfirmValidity()); err != nil {
 		return nil, err
 	}
 	memory := w.request.Reservation.Split(int64(len(data)))

@@ -61,7 +61,7 @@ func (w *Writer) DeleteVersions(versions []KeyVersion) (int64, error) {
 			return 0, apierror.Invalidf("version_invalid", "key %.100q has no version; expected the one from a list", entry.Key)
 		}
 	}
-	if err := w.request.CheckDeadline(); err != nil || len(versions) == 0 {
+	if err := w.request.ConfirmValidity(); err != nil || len(versions) == 0 {
 		return 0, err
 	}
 	w.request.ChargeRequests(len(versions) - 1)

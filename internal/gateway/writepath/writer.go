@@ -65,7 +65,7 @@ func (w *Writer) prepareWrite(pending *pendingWrite, action inflight.Action, key
 	if err := w.request.Authorize(action, key); err != nil {
 		return err
 	}
-	if err := cmp.Or(w.request.CheckDeadline(), attributes.Validate()); err != nil {
+	if err := cmp.Or(w.request.ConfirmValidity(), attributes.Validate()); err != nil {
 		return err
 	}
 	return w.identifyWrite(pending, key, options)

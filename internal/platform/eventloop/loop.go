@@ -57,10 +57,20 @@ type Loop struct {
 	watchdog     watchdog
 }
 
+// Work is the function of a task. An object that implements it can be queued without a closure, which would be
+// another cache miss.
+type Work interface{ RunTask(*Task) }
+
+// WorkFunc adapts a function to Work.
+type WorkFunc func(*Task)
+
+// RunTask implements Work.
+func (f WorkFunc) RunTask(task *Task) { f(task) }
+
 // job has one of its fields.
 type job struct {
-	run       func()
-	runAsTask func(*Task)
+	run  func()
+	work Work
 }
 
 // chunk is what a runner has taken from the loop's jobs, or from its flushes.
@@ -71,6 +81,15 @@ type chunk struct {
 	// startedCount is how the runner and the watchdog take jobs.
 	startedCount          atomic.Int32
 	isChecked, isReplaced bool // by the watchdog
+}
+
+// takeJob returns nil after the last job. With isWorkRequired, it also does so at a job that needs no task.
+func (c *chunk) takeJob(isWorkRequired bool) *job {
+	index := c.startedCount.Load()
+	if int(index) >= c.count || isWorkRequired && c.jobs[index].work == nil || !c.startedCount.CompareAndSwap(index, index+1) {
+		return nil
+	}
+	return &c.jobs[index]
 }
 
 // New starts a loop.
@@ -109,7 +128,17 @@ func (l *Loop) Go(functions ...func(*Task)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, function := range functions {
-		l.jobs = append(l.jobs, job{runAsTask: function})
+		l.jobs = append(l.jobs, job{work: WorkFunc(function)})
+	}
+	l.requireRunner()
+}
+
+// Start is Go for Work.
+func (l *Loop) Start(works ...Work) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, work := range works {
+		l.jobs = append(l.jobs, job{work: work})
 	}
 	l.requireRunner()
 }
@@ -229,14 +258,11 @@ func (l *Loop) runJobs(taken *chunk) {
 		if l.replaceChunk(taken, elapsed); taken.count == 0 {
 			break
 		}
-		for _, next := range taken.jobs[:taken.count] {
-			if taken.startedCount.Add(1) > chunkLength {
-				break
-			}
+		for next := taken.takeJob(false); next != nil; next = taken.takeJob(false) {
 			if next.run != nil {
 				next.run()
 			} else {
-				spare = l.startTask(spare, next.runAsTask)
+				spare = l.startTask(spare, next.work, taken)
 			}
 		}
 	}

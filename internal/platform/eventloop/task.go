@@ -30,7 +30,8 @@ const (
 // other way or computes for long. Only the function itself calls the methods, except Wake.
 type Task struct {
 	loop       *Loop
-	function   func(*Task)
+	work       Work
+	chunk      *chunk // from which work was taken; nil once the task has waited or detached
 	state      atomic.Int32
 	isDetached bool
 	mayBlock   bool // set during RunDetached
@@ -42,8 +43,9 @@ type Task struct {
 	stop   func()
 }
 
-// startTask runs function in t, or in another task if t is nil. It returns the task if function has ended.
-func (l *Loop) startTask(t *Task, function func(*Task)) (spare *Task) {
+// startTask runs work in t, or in another task if t is nil. Until one waits, the works that follow it in taken run in
+// the same task, without a switch of coroutines. It returns the task if none has waited.
+func (l *Loop) startTask(t *Task, work Work, taken *chunk) (spare *Task) {
 	if t == nil {
 		t = l.idleTasks.take()
 	}
@@ -53,7 +55,7 @@ func (l *Loop) startTask(t *Task, function func(*Task)) (spare *Task) {
 		t.resume, t.stop = iter.Pull(t.runFunctions)
 	}
 	t.state.Store(stateRunning)
-	if t.function, t.isDetached = function, false; t.runUntilSuspended() {
+	if t.work, t.chunk, t.isDetached = work, taken, false; t.runUntilSuspended() {
 		return t
 	}
 	return nil
@@ -75,8 +77,14 @@ func (l *Loop) AdoptGoroutine() *Task {
 
 func (t *Task) runFunctions(yield func(suspension) bool) {
 	for t.yield = yield; ; {
-		t.function(t)
-		if t.function = nil; !yield(finishing) {
+		for t.work.RunTask(t); t.chunk != nil; {
+			next := t.chunk.takeJob(true)
+			if next == nil {
+				break
+			}
+			next.work.RunTask(t)
+		}
+		if t.work = nil; !yield(finishing) {
 			return
 		}
 	}
@@ -96,7 +104,7 @@ func (t *Task) continueFunction() {
 
 func (t *Task) runUntilSuspended() (isFinished bool) {
 	reason, _ := t.resume()
-	switch {
+	switch t.chunk = nil; {
 	case reason == detaching:
 		go t.continueFunction()
 	case reason == parking && !t.state.CompareAndSwap(stateRunning, stateParked):
