@@ -3,12 +3,15 @@ package index
 import (
 	"encoding/binary"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/index/store"
 )
 
 func getChosenID(value string, prefix uint16) body.StorageID {
@@ -56,4 +59,104 @@ func TestEqualBytesUnderANewPrefixReplaceTheReference(t *testing.T) {
 	}
 	h.requireStatus(committed, firstGroup, h.newDelete("key"))
 	require.Empty(t, h.listReferences(firstGroup).References[0])
+}
+
+// findHash returns nil only if the search has covered all that the group owns.
+func (h *harness) findHash(groupID uint32, tenantID uint64, value string) *wire.Head {
+	hash, start, end := body.Sum([]byte(value)), wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID+1, nil)
+	response := call(h, h.service.ListKeys, &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: 1, Hash: hash[:]})
+	if len(response.MatchingHead) == 0 {
+		require.NotEmpty(h.t, response.SearchedSpans)
+	}
+	return decodeHead(h.t, response.MatchingHead)
+}
+
+func (h *harness) countHints(groupID uint32) (count int) {
+	iterator, err := h.replicas[groupID].store.DB.NewIter(nil)
+	require.NoError(h.t, err)
+	defer iterator.Close()
+	require.NoError(h.t, store.ScanBounds(iterator, store.GetPrefixBounds(store.HintPrefix), func(_, value []byte) bool {
+		require.Empty(h.t, value)
+		count++
+		return true
+	}))
+	return count
+}
+
+func TestSearchByHashFindsChosenPlacementsOfOnlyItsTenant(t *testing.T) {
+	h := newHarness(t)
+	h.setFeatureLevel(release.FeatureLevel3)
+	prefixes := map[string]uint16{"a": 0, "b": 9, "c": 9, "d": 0xffff}
+	for name, prefix := range prefixes {
+		require.Equal(t, committed, h.putChosen(firstGroup, h.newPut(name, "value"), prefix))
+	}
+	// Even a hint whose fingerprint collides gives another tenant no answer.
+	foreignKey, hash := wire.AppendIndexKey(nil, testTenant+1, []byte("a")), body.Sum([]byte("value"))
+	collision := store.AppendHintKey(nil, foreignKey, store.HeadSummary{Hash: hash[:], Placement: body.ChoosePlacement(9)})
+	require.NoError(t, h.replicas[firstGroup].store.DB.Set(collision, nil, pebble.NoSync))
+	for _, name := range []string{"a", "b", "c", "d"} {
+		require.Equal(t, getChosenID("value", prefixes[name]), h.findHash(firstGroup, testTenant, "value").GetBodyRef().StorageID)
+		require.Nil(t, h.findHash(firstGroup, testTenant+1, "value"))
+		h.requireStatus(committed, firstGroup, h.newDelete(name))
+	}
+	require.Nil(t, h.findHash(firstGroup, testTenant, "value"))
+	require.Equal(t, 1, h.countHints(firstGroup))
+}
+
+func TestHintsFollowExpiryMovesAndPurges(t *testing.T) {
+	h := newHarness(t)
+	h.setFeatureLevel(release.FeatureLevel3)
+	for _, write := range []*wire.Write{h.newExpiringPut("a", time.Second), h.newPut("b", "b"), h.newPut("m", "m")} {
+		require.Equal(t, committed, h.putChosen(firstGroup, write, 1))
+	}
+	h.putKeys("c") // It is placed by its hash.
+	require.Equal(t, 3, h.countHints(firstGroup))
+	h.advanceClock(5 * time.Second)
+	require.Nil(t, h.findHash(firstGroup, testTenant, "a"))
+	require.Equal(t, 2, h.countHints(firstGroup))
+
+	h.beginMove(1, firstGroup, secondGroup, "m", "n").finish()
+	require.Nil(t, h.findHash(firstGroup, testTenant, "m"))
+	require.Equal(t, getChosenID("m", 1), h.findHash(secondGroup, testTenant, "m").GetBodyRef().StorageID)
+	for _, groupID := range []uint32{firstGroup, secondGroup} {
+		require.Equal(t, 1, h.countHints(groupID))
+		call(h, h.service.PurgeTenant, &wire.PurgeTenantRequest{GroupId: groupID, TenantId: testTenant})
+		h.advanceClock(5 * time.Second)
+		require.Zero(t, h.countHints(groupID))
+	}
+}
+
+func TestAuditFindsWrongHintsAndARebuildCorrectsThem(t *testing.T) {
+	h := newHarness(t)
+	h.setFeatureLevel(release.FeatureLevel3)
+	require.Equal(t, committed, h.putChosen(firstGroup, h.newPut("key", "value"), 1))
+	replica, hash := h.replicas[firstGroup], body.Sum([]byte("value"))
+	database := replica.store.DB
+	isConsistent := func() bool {
+		audit := replica.machine.StartAudit()
+		iterator, err := database.NewIter(nil)
+		require.NoError(t, err)
+		defer iterator.Close()
+		for iterator.SeekGE([]byte{store.OwnershipPrefix}); iterator.Valid(); iterator.Next() {
+			audit.AddRecord(iterator.Key(), iterator.Value())
+		}
+		return audit.IsConsistent()
+	}
+	head := store.HeadSummary{Hash: hash[:], Placement: body.ChoosePlacement(1)}
+	for _, damage := range []func() error{
+		func() error { return database.Delete(store.AppendHintKey(nil, makeKey("key"), head), pebble.NoSync) },
+		func() error {
+			return database.Set(store.AppendHintKey(nil, makeKey("absent"), head), nil, pebble.NoSync)
+		},
+	} {
+		require.True(t, isConsistent())
+		require.NoError(t, damage())
+		require.False(t, isConsistent())
+		batch := database.NewBatch()
+		require.NoError(t, replica.machine.RebuildDerived(batch, replica.machine.GetSummary().AppliedIndex))
+		require.NoError(t, batch.Close())
+		require.Equal(t, 1, h.countHints(firstGroup))
+		require.NotNil(t, h.findHash(firstGroup, testTenant, "value"))
+	}
+	require.True(t, isConsistent())
 }

@@ -158,6 +158,8 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 // Pebble panics if a read fails while a compaction drops one.
 func (m *Machine) updateSecondaryIndexes(key []byte, previous, next store.HeadSummary) {
 	if !previous.SharesBody(next) {
+		m.updateHint(pebble.InternalKeyKindDelete, key, previous)
+		m.updateHint(pebble.InternalKeyKindSet, key, next)
 		if previous.Exists() {
 			m.keyBuffer = store.AppendReferenceKey(m.keyBuffer[:0], previous.GetBodyRef().StorageID, key)
 			m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
@@ -170,6 +172,13 @@ func (m *Machine) updateSecondaryIndexes(key []byte, previous, next store.HeadSu
 	}
 	m.updateExpiryIndex(store.ExpiryPrefix, key, previous.ExpiresAtMs, next.ExpiresAtMs)
 	m.updateExpiryIndex(store.ElapsedExpiryPrefix, key, previous.ElapsedExpiryMs, next.ElapsedExpiryMs)
+}
+
+func (m *Machine) updateHint(kind pebble.InternalKeyKind, key []byte, head store.HeadSummary) {
+	if head.HasHint() {
+		m.keyBuffer = store.AppendHintKey(m.keyBuffer[:0], key, head)
+		m.writes.Add(kind, m.keyBuffer, nil)
+	}
 }
 
 func (m *Machine) updateExpiryIndex(prefix byte, key []byte, previousMs, nextMs int64) {

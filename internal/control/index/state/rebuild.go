@@ -19,6 +19,9 @@ const (
 	rebuildBatchBytes  = 4 << 20
 )
 
+// A hint does not name its key. So a rebuild gives the needed ones this value, and then removes the others.
+var neededHintMark = []byte("needed")
+
 // recordAudit adds the hashes of the secondary records that the heads need, and subtracts those of the stored ones.
 type recordAudit struct {
 	codec   store.HeadCodec
@@ -100,7 +103,7 @@ func (m *Machine) correctSecondaryRecords(audit *recordAudit) error {
 		return batch.Commit(pebble.NoSync)
 	}
 	removeErr := m.scanPrefixes(store.SecondaryPrefixes, func(key, _ []byte) error {
-		if !audit.isSuspect(key) {
+		if !audit.isSuspect(key) || key[0] == store.HintPrefix {
 			return nil
 		}
 		if isNeeded, err := m.isSecondaryRecordNeeded(&audit.encoder, key); isNeeded || err != nil {
@@ -112,13 +115,27 @@ func (m *Machine) correctSecondaryRecords(audit *recordAudit) error {
 	addErr := m.scanPrefixes([]byte{store.HeadPrefix}, func(headKey, record []byte) error {
 		for key, value := range audit.encoder.ListRecords(headKey[1:], audit.codec.Summarize(headKey[1:], record)) {
 			if audit.isSuspect(key) {
+				if key[0] == store.HintPrefix {
+					value = neededHintMark
+				}
 				_ = batch.Delete(key, nil) // A later SingleDelete cancels only one Set.
 				_ = batch.Set(key, value, nil)
 			}
 		}
 		return commitIfLarger(rebuildBatchBytes)
 	})
-	return errors.Join(removeErr, addErr, commitIfLarger(0))
+	if err := errors.Join(removeErr, addErr, commitIfLarger(0)); err != nil {
+		return err
+	}
+	hintErr := m.scanPrefixes([]byte{store.HintPrefix}, func(key, value []byte) error {
+		if bytes.Equal(value, neededHintMark) {
+			_ = batch.Set(key, nil, nil)
+		} else if audit.isSuspect(key) {
+			_ = batch.Delete(key, nil)
+		}
+		return commitIfLarger(rebuildBatchBytes)
+	})
+	return errors.Join(hintErr, commitIfLarger(0))
 }
 
 func (m *Machine) isSecondaryRecordNeeded(encoder *store.SecondaryEncoder, databaseKey []byte) (bool, error) {

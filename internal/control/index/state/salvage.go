@@ -18,7 +18,8 @@ var (
 	journalSpan    = salvage.GetKindSpan(store.JournalPrefix, store.JournalPrefix)
 	headSpan       = salvage.GetKindSpan(store.HeadPrefix, store.HeadPrefix)
 	secondarySpans = keyspan.Set{
-		salvage.GetKindSpan(store.ReferencePrefix, store.ExpiryPrefix), salvage.GetKindSpan(store.ElapsedExpiryPrefix, store.ElapsedExpiryPrefix),
+		salvage.GetKindSpan(store.ReferencePrefix, store.ExpiryPrefix), salvage.GetKindSpan(store.HintPrefix, store.HintPrefix),
+		salvage.GetKindSpan(store.ElapsedExpiryPrefix, store.ElapsedExpiryPrefix),
 	}
 	// counterSpans have the records that every entry may read and write, such as the journal and the results.
 	counterSpans = keyspan.Set{{Start: []byte{store.JournalPrefix}}}.Remove(headSpan).Subtract(secondarySpans)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus/salvage"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -53,7 +56,7 @@ func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
 }
 
 func (s *Salvager) reportHeadlessReferences(reportKey func(key, hash []byte)) error {
-	return s.scanPrefixes([]byte{store.ReferencePrefix}, func(reference, _ []byte) error {
+	return s.scanPrefixes([]byte{store.ReferencePrefix}, func(reference, size []byte) error {
 		key := reference[store.ReferenceKeyOffset:]
 		headKey := store.AppendHeadKey(nil, key)
 		if !s.unknown.Contains(headKey) {
@@ -61,7 +64,11 @@ func (s *Salvager) reportHeadlessReferences(reportKey func(key, hash []byte)) er
 		}
 		_, closer, err := s.next.store.DB.Get(headKey)
 		if errors.Is(err, pebble.ErrNotFound) {
-			reportKey(key, reference[1:store.ReferenceKeyOffset])
+			hash := reference[1:store.ReferenceKeyOffset]
+			if s.next.HasFeatureLevel(release.FeatureLevel3) && (len(size) != 4 || binary.BigEndian.Uint32(size) <= body.MaxChosenSize) {
+				hash = nil // The storage id may have a chosen prefix.
+			}
+			reportKey(key, hash)
 			return nil
 		} else if err != nil {
 			return err

@@ -18,6 +18,7 @@ const (
 	ExpiryPrefix                    // expires_at_ms, index key: nothing
 	ResultPrefix                    // result bucket, log index: packed results
 	ChangePrefix                    // log index, position: packed result and index key
+	HintPrefix                      // fingerprint of tenant and hash, chosen prefix, fingerprint of the head: nothing
 
 	AcceptedClockPrefix byte = 20 // wire.AcceptedClock
 	ElapsedExpiryPrefix byte = 21 // elapsed_expiry_ms, index key: nothing
@@ -25,7 +26,7 @@ const (
 
 var knownPrefixes = []byte{
 	OwnershipPrefix, JournalPrefix, HeadPrefix, ReferencePrefix, ExpiryPrefix, ResultPrefix, ChangePrefix,
-	AcceptedClockPrefix, ElapsedExpiryPrefix,
+	HintPrefix, AcceptedClockPrefix, ElapsedExpiryPrefix,
 }
 
 // The sizes of index keys, and their offsets in database keys.
