@@ -29,6 +29,7 @@ paths:
       summary: Get a value
       tags: [tenant]
       parameters:
+        - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
@@ -45,6 +46,7 @@ paths:
       summary: Get the headers of a value
       tags: [tenant]
       parameters:
+        - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
       responses:
@@ -133,6 +135,7 @@ paths:
       summary: Get a value
       tags: [tenant]
       parameters:
+        - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
@@ -149,6 +152,7 @@ paths:
       summary: Get the headers of a value
       tags: [tenant]
       parameters:
+        - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
       responses:
@@ -294,6 +298,39 @@ paths:
               schema: {$ref: "#/components/schemas/KeyPage"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: List the changes after a cursor, or take the current cursor
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/TenantID"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Wait"
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: cursor, in: query, description: From a response for the same prefix., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+      responses:
+        "200":
+          description: The changes of each key are in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, cursor, has_more]
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, version, is_deleted]
+                      properties:
+                        key: {$ref: "#/components/schemas/Key"}
+                        version: {type: string, description: "For a deletion or an expiry, the removed version."}
+                        is_deleted: {type: boolean}
+                  cursor: {type: string}
+                  has_more: {type: boolean, description: Later changes may already exist.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/batch:
     parameters:
       - $ref: "#/components/parameters/TenantID"
@@ -989,6 +1026,11 @@ components:
       in: header
       description: With an edge or admin token, the id of the tenant to act for.
       schema: {type: string}
+    Wait:
+      name: wait
+      in: query
+      description: The seconds for which the response may wait for a change.
+      schema: {type: integer, minimum: 0, maximum: 300}
     ServerTiming:
       name: X-Server-Timing
       in: header

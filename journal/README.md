@@ -127,6 +127,7 @@ Each file records one design decision: the problem, every option with its number
 ## APIs, clients and tools
 
 - [multiplexing](multiplexing.md): many operations in one request
+- [change-feed](change-feed.md): changes, cursors and waits
 - [streams](streams.md): one duplex connection for all tenants
 - [client-retries](client-retries.md): what a client may say about a failed write
 - [ignored-input](ignored-input.md): refusing input that was ignored

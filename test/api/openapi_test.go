@@ -83,6 +83,7 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 }
 
 func (c *specificationChecker) checkKeys(token string) {
+	cursor := decodeJSON[changePage](c.t, c.check(200, token, "GET", "/v1/changes", "")).Cursor
 	for _, target := range []string{"/v1/keys/a?", "/v1/key?key=..&"} {
 		put := c.check(200, token, "PUT", target+"ttl=3600", "value", "Content-Type", "text/plain", "X-Metadata", `{"a": 1}`, "Idempotency-Key", "first")
 		c.check(422, token, "PUT", target, "other", "Content-Type", "text/plain", "Idempotency-Key", "first")
@@ -98,6 +99,7 @@ func (c *specificationChecker) checkKeys(token string) {
 		c.check(200, token, "POST", target+"from_key=a", "")
 		c.check(200, token, "PATCH", target+"ttl=3600", "")
 	}
+	c.check(200, token, "GET", "/v1/changes?wait=1&cursor="+cursor, "")
 	c.check(200, token, "GET", "/v1/keys?limit=1", "")
 	c.check(200, token, "GET", "/v1/keys?prefix=absent", "")
 	openapi3filter.RegisterBodyDecoder(batch.ContentType, openapi3filter.FileBodyDecoder)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -160,10 +161,14 @@ func (m *Map) findRoute(indexKey []byte) int {
 }
 
 // ListTenantGroups returns the groups to which some of the tenant's keys are routed, in ascending order.
-func (m *Map) ListTenantGroups(tenantID uint64) (groupIDs []uint32) {
-	prefix, end := wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID+1, nil)
-	for index, route := range m.Routes[max(m.findRoute(prefix), 0):] {
-		if index > 0 && !bytes.HasPrefix(route.Start, prefix) && bytes.Compare(route.Start, end) >= 0 {
+func (m *Map) ListTenantGroups(tenantID uint64) []uint32 {
+	return m.ListSpanGroups(keyspan.ForTenant(tenantID))
+}
+
+// ListSpanGroups returns the groups to which some keys of span are routed, in ascending order.
+func (m *Map) ListSpanGroups(span *wire.Span) (groupIDs []uint32) {
+	for index, route := range m.Routes[max(m.findRoute(span.Start), 0):] {
+		if index > 0 && !keyspan.IsBeforeEnd(route.Start, span.End) {
 			break
 		}
 		groupIDs = append(groupIDs, route.GroupId)

@@ -1,4 +1,4 @@
-package keyspan
+package keyspan_test
 
 import (
 	"testing"
@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -23,7 +24,7 @@ func makeBound(point int) []byte {
 func TestSetsAndRoutesMatchAnArrayOfOwners(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var owners [pointCount]uint32
-		routes, firstGroupSpans := []*wire.Route{{}}, Set{{}}
+		routes, firstGroupSpans := []*wire.Route{{}}, keyspan.Set{{}}
 		for range rapid.IntRange(1, 10).Draw(t, "move count") {
 			start := rapid.IntRange(0, pointCount-1).Draw(t, "start")
 			end, groupID := rapid.IntRange(start+1, pointCount).Draw(t, "end"), rapid.Uint32Range(0, 2).Draw(t, "group")
@@ -37,11 +38,11 @@ func TestSetsAndRoutesMatchAnArrayOfOwners(t *testing.T) {
 			}
 			require.Equal(t, ownedCount == end-start, firstGroupSpans.Covers(span))
 			require.Equal(t, ownedCount > 0, firstGroupSpans.Overlaps(span))
-			if routes, firstGroupSpans = Reroute(routes, span, groupID), firstGroupSpans.Remove(span); groupID == 0 {
+			if routes, firstGroupSpans = keyspan.Reroute(routes, span, groupID), firstGroupSpans.Remove(span); groupID == 0 {
 				firstGroupSpans = firstGroupSpans.Add(span)
 			}
 		}
-		require.Equal(t, SelectRouted(routes, 0), firstGroupSpans)
+		require.Equal(t, keyspan.SelectRouted(routes, 0), firstGroupSpans)
 		routeCount := 0
 		for point, owner := range owners {
 			require.Equal(t, owner, (&clustermap.Map{Routes: routes}).FindIndexGroup(makeBound(point)))
@@ -55,6 +56,6 @@ func TestSetsAndRoutesMatchAnArrayOfOwners(t *testing.T) {
 }
 
 func TestLastTenantEndsWithTheKeySpace(t *testing.T) {
-	require.Empty(t, ForTenant(1<<64-1).End)
-	require.Equal(t, ForTenant(8).Start, ForTenant(7).End)
+	require.Empty(t, keyspan.ForTenant(1<<64-1).End)
+	require.Equal(t, keyspan.ForTenant(8).Start, keyspan.ForTenant(7).End)
 }

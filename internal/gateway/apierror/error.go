@@ -17,6 +17,7 @@ const (
 	KindNotFound          Kind = "not found"
 	KindMethodUnsupported Kind = "method unsupported"
 	KindConflict          Kind = "conflict"
+	KindGone              Kind = "gone"
 	KindConditionFailed   Kind = "condition failed"
 	KindTooLarge          Kind = "too large"
 	KindRangeEmpty        Kind = "range empty"

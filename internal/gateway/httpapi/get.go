@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 
@@ -22,8 +23,8 @@ import (
 	"github.com/corvane/certkv/internal/gateway/readpath"
 )
 
-// startGet suspends the exchange, unless it returns an error.
-func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte) (err error) {
+// startGet suspends the exchange, unless it returns an error or has waited for a change.
+func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte, query url.Values) (err error) {
 	request := readpath.GetRequest{Key: key, OmitsValue: exchange.IsHead()}
 	get := httpio.Get{Respond: respondToGet, IsDeadlineRequested: tenant.isDeadlineRequested, ConfirmationEnd: tenant.confirmationEnd}
 	if request.IfMatch, request.IfNoneMatch, err = httpio.ParseTagHeaders(&exchange.RequestHeader); err != nil {
@@ -42,6 +43,13 @@ func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte) 
 	}
 	if exchange.IsBatched() {
 		request.MaxValueSize = batch.MaxValueBytes
+	}
+	if query.Has("wait") {
+		waiting, err := parseWait(exchange, tenant.operation, query)
+		if err != nil {
+			return err
+		}
+		return setGetResponse(exchange, &get, waiting.waitForKey(request))
 	}
 	return httpio.StartGet(exchange, &request, &get)
 }

@@ -27,7 +27,8 @@ var (
 			Choices: map[string][]string{"all": httpio.Booleans},
 		},
 	}
-	batchRoute = httpio.Route{{Method: http.MethodPost, HasBody: true}}
+	changesRoute = httpio.Route{{Method: http.MethodGet, Parameters: []string{"prefix", "cursor", "limit", "wait"}}}
+	batchRoute   = httpio.Route{{Method: http.MethodPost, HasBody: true}}
 	// plainGetRoute is the route of a read that takes no input.
 	plainGetRoute = httpio.Route{{Method: http.MethodGet}}
 	locateRoute   = httpio.Route{{
@@ -40,9 +41,10 @@ var (
 
 func buildKeyRoute(keyParameters ...string) httpio.Route {
 	withExpiry := slices.Concat(keyParameters, []string{"ttl", "expires_at"})
+	withWait := slices.Concat(keyParameters, []string{"wait"})
 	return httpio.Route{
-		{Method: http.MethodGet, Parameters: keyParameters, Headers: conditionHeaders},
-		{Method: http.MethodHead, Parameters: keyParameters, Headers: conditionHeaders},
+		{Method: http.MethodGet, Parameters: withWait, Headers: conditionHeaders},
+		{Method: http.MethodHead, Parameters: withWait, Headers: conditionHeaders},
 		{Method: http.MethodPut, Parameters: withExpiry, Headers: putHeaders, HasBody: true},
 		{Method: http.MethodPost, Parameters: slices.Concat(withExpiry, []string{"from_key", "from_hash"}), Headers: copyHeaders},
 		{Method: http.MethodPatch, Parameters: withExpiry, Headers: optionHeaders},
@@ -58,6 +60,8 @@ func getTenantRoute(path []byte) httpio.Route {
 	switch string(path) {
 	case listPath:
 		return listRoute
+	case changesPath:
+		return changesRoute
 	case usagePath:
 		return plainGetRoute
 	case keyQueryPath:

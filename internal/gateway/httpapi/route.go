@@ -40,7 +40,7 @@ func (s *server) route(exchange *httpserver.Exchange, operation *gateway.Operati
 		return serveTenant(exchange, operation, path)
 	}
 	switch string(path) {
-	case listPath, keyQueryPath, usagePath:
+	case listPath, keyQueryPath, usagePath, changesPath:
 		return serveTenant(exchange, operation, path)
 	case batch.Path:
 		serveBatch(exchange, operation)

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"net/http"
 	"net/url"
@@ -22,6 +23,7 @@ const (
 	// keyQueryPath takes the key as a parameter, for keys such as ".." that URL parsers rewrite in a path.
 	keyQueryPath = "/v1/key"
 	usagePath    = "/v1/usage"
+	changesPath  = "/v1/changes"
 )
 
 // authenticateTenant lets an edge or admin token act for the tenant that X-Tenant-Id names.
@@ -60,7 +62,7 @@ type tenantRequest struct {
 // serveTenant writes its own errors, so that it can record the status.
 func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
 	request := tenantRequest{operation: operation, kind: inflight.KindWrite}
-	if string(path) == listPath && exchange.IsGet() {
+	if (string(path) == listPath || string(path) == changesPath) && exchange.IsGet() {
 		request.kind = inflight.KindList
 	} else if exchange.IsGet() || exchange.IsHead() {
 		request.kind = inflight.KindRead
@@ -92,22 +94,24 @@ func (r *tenantRequest) finishResponse(exchange *httpserver.Exchange, err error)
 func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant clustermap.Grant, path []byte) error {
 	operation := r.operation
 	query, err := getTenantRoute(path).CheckRequest(exchange)
-	if exchange.IsPost() && string(path) != listPath && string(path) != usagePath {
+	key, keyErr := parseKey(path, query)
+	if exchange.IsPost() && hasKey(path) {
 		err = cmp.Or(checkPostIsCopy(exchange), err)
 	}
-	key, keyErr := parseKey(path, query)
 	if err := cmp.Or(httpio.AdmitRequest(exchange, operation, grant.Tenant, key), err, keyErr); err != nil {
 		return err
 	}
 	switch string(path) {
 	case listPath:
 		return serveKeys(exchange, operation, query)
+	case changesPath:
+		return serveChanges(exchange, operation, query)
 	case usagePath:
 		return serveUsage(exchange, operation, grant.Tenant)
 	}
 	switch {
 	case exchange.IsGet() || exchange.IsHead():
-		return startGet(exchange, r, key)
+		return startGet(exchange, r, key, query)
 	case exchange.IsPut():
 		return servePut(exchange, operation, key, query)
 	case exchange.IsDelete():
@@ -126,12 +130,16 @@ func serveKeys(exchange *httpserver.Exchange, operation *gateway.Operation, quer
 	return serveDeletePrefix(exchange, operation, query)
 }
 
+func hasKey(path []byte) bool {
+	return string(path) == keyQueryPath || bytes.HasPrefix(path, []byte(keyPathPrefix))
+}
+
 // parseKey returns nil for a tenant's route that has no key.
 func parseKey(path []byte, query url.Values) ([]byte, error) {
-	switch string(path) {
-	case listPath, usagePath:
+	switch {
+	case !hasKey(path):
 		return nil, nil
-	case keyQueryPath:
+	case string(path) == keyQueryPath:
 		return []byte(query.Get("key")), nil
 	}
 	return httpio.DecodeKey(path[len(keyPathPrefix):])

@@ -14,6 +14,7 @@ var statuses = map[apierror.Kind]int{
 	apierror.KindNotFound:          http.StatusNotFound,
 	apierror.KindMethodUnsupported: http.StatusMethodNotAllowed,
 	apierror.KindConflict:          http.StatusConflict,
+	apierror.KindGone:              http.StatusGone,
 	apierror.KindConditionFailed:   http.StatusPreconditionFailed,
 	apierror.KindTooLarge:          http.StatusRequestEntityTooLarge,
 	apierror.KindRangeEmpty:        http.StatusRequestedRangeNotSatisfiable,

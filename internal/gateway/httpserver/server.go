@@ -48,6 +48,7 @@ type Server struct {
 	streams  *streamserver.Server
 	stopped  chan struct{} // no more connections are accepted
 
+	waiting    waitingTasks
 	isDraining atomic.Bool
 	// drainedCount counts the responses that closed their connection because of isDraining.
 	drainedCount atomic.Int64

@@ -13,13 +13,17 @@ import (
 
 // Admit makes the request one of tenant, and waits until it may start. It refuses with 429 or 503.
 // key is nil unless the request is for one key. It only selects the lane, and need not be valid.
-func (r *Request) Admit(tenant clustermap.Account, key []byte, cost admission.Cost) (err error) {
+func (r *Request) Admit(tenant clustermap.Account, key []byte, cost admission.Cost) error {
 	r.Tenant, r.hasKey = tenant, key != nil
 	if err := r.checkRateLimit(); err != nil {
 		return err
 	}
+	return r.waitForAdmission(key, cost)
+}
+
+func (r *Request) waitForAdmission(key []byte, cost admission.Cost) (err error) {
 	var scratch [128]byte
-	indexKey := wire.AppendIndexKey(scratch[:0], tenant.ID, key)
+	indexKey := wire.AppendIndexKey(scratch[:0], r.Tenant.ID, key)
 	lane := admission.LaneID{GroupID: r.admitter.Maps.Get().FindIndexGroup(indexKey), IsWrite: cost >= admission.WriteCost}
 	if err := r.waitToStart(lane); err != nil {
 		return err
@@ -27,7 +31,7 @@ func (r *Request) Admit(tenant clustermap.Account, key []byte, cost admission.Co
 	if err := r.WaitForShare(admission.RequestWork, cost); err != nil {
 		return err
 	}
-	r.requestLease, err = r.admitter.Scheduler.AdmitRequest(tenant.ID)
+	r.requestLease, err = r.admitter.Scheduler.AdmitRequest(r.Tenant.ID)
 	return err
 }
 

@@ -49,6 +49,7 @@ type Request struct {
 	slot           admission.Slot
 	callerDeadline time.Time // zero without SetTimeout
 	hasKey         bool
+	isResumed      bool
 
 	isAuthenticated bool
 	hasToken        bool             // Authenticate has set tokenHash.
@@ -61,22 +62,27 @@ type Request struct {
 // Begin starts the timer of a request that the gateway noticed at startedAt. r is new or closed.
 func (r *Request) Begin(admitter *Admitter, task *eventloop.Task, input Input, startedAt time.Time) {
 	r.admitter, r.Task, r.Input, r.StartedAt = admitter, task, input, startedAt
-	r.timing, r.Tenant, r.callerDeadline = timing{}, clustermap.Account{}, time.Time{}
+	r.timing, r.Tenant, r.callerDeadline, r.isResumed = timing{}, clustermap.Account{}, time.Time{}, false
 	r.updateDeadline()
 	admitter.Loop.Pacing.CountRequests(1)
 }
 
 // Close releases the request's memory and its admission.
 func (r *Request) Close() {
+	r.ReleaseLeases()
+	r.Task, r.Input, r.isAuthenticated, r.hasToken, r.adminTokenID = nil, nil, false, false, ""
+}
+
+// ReleaseLeases returns the request's memory and its admission. Only Resume or Close may follow.
+func (r *Request) ReleaseLeases() {
 	r.Reservation.Release()
 	r.requestLease.Release()
 	r.slot.Release()
-	r.Task, r.Input, r.isAuthenticated, r.hasToken, r.adminTokenID = nil, nil, false, false, ""
 }
 
 // updateDeadline follows the reading of a request's body, which has its own timeout.
 func (r *Request) updateDeadline() {
-	if r.Input != nil {
+	if r.Input != nil && !r.isResumed {
 		deadline := r.Input.GetArrivalTime().Add(limits.AnswerTimeout)
 		r.Deadline, r.hasLateInput = deadline, r.hasLateInput || !deadline.Equal(r.Deadline)
 	}

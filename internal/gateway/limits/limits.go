@@ -17,6 +17,7 @@ const (
 	MaxContentTypeSize    = attribute.MaxContentTypeBytes
 	MaxIdempotencyKeySize = 256
 	MaxListLimit          = 1000
+	MaxWaitSeconds        = 300
 	// MaxExpirySeconds bounds both forms of expiry: it is the end of the year 9999.
 	MaxExpirySeconds = 253402300799
 
@@ -39,6 +40,14 @@ func ValidateKeyText(parameter string, text []byte) error {
 	}
 	if !utf8.Valid(text) {
 		return apierror.Invalidf(parameter+"_invalid", "%s %q is not valid UTF-8", parameter, text)
+	}
+	return nil
+}
+
+// ValidateListLimit checks the size of a page.
+func ValidateListLimit(limit int) error {
+	if limit < 1 || limit > MaxListLimit {
+		return apierror.Invalidf("limit_invalid", "limit is %d; expected 1 to %d", limit, MaxListLimit)
 	}
 	return nil
 }

@@ -47,10 +47,7 @@ func decodeCursor(cursor []byte) (lastKey []byte, err error) {
 
 // findSpan returns the index keys [start, end) that the query covers.
 func (q *ListQuery) findSpan(tenantID uint64) (start, end []byte, err error) {
-	if q.Limit < 1 || q.Limit > limits.MaxListLimit {
-		return nil, nil, apierror.Invalidf("limit_invalid", "limit is %d; expected 1 to %d", q.Limit, limits.MaxListLimit)
-	}
-	if err := cmp.Or(limits.ValidateKeyText("prefix", q.Prefix), limits.ValidateKeyText("start_after", q.StartAfter)); err != nil {
+	if err := cmp.Or(limits.ValidateListLimit(q.Limit), limits.ValidateKeyText("prefix", q.Prefix), limits.ValidateKeyText("start_after", q.StartAfter)); err != nil {
 		return nil, nil, err
 	}
 	after := q.StartAfter
@@ -96,12 +93,9 @@ func (r *Reader) List(query ListQuery, visit func(wire.ListEntry)) (cursor strin
 			}
 			byteCount += len(entry)
 			r.request.PrepareToProcess(byteCount)
-			// Escapes can make an entry six times as large.
 			visit(entry)
-			if r.pageSize > max(int(r.request.Reservation.GetSize()), admission.MaxUnreservedBytes) {
-				if err := r.request.ResizeReservation(2 * r.pageSize); err != nil {
-					return "", err
-				}
+			if err := r.reservePage(); err != nil {
+				return "", err
 			}
 			remaining--
 			if remaining == 0 {
@@ -127,6 +121,14 @@ func (r *Reader) GrowPage(page []byte, limit int) []byte {
 	}
 	r.page = buffer.Get((1 + limit) * typicalListEntryBytes)
 	return append(r.page[:0], page...)
+}
+
+// reservePage follows each entry, because escapes can make one six times as large.
+func (r *Reader) reservePage() error {
+	if r.pageSize <= max(int(r.request.Reservation.GetSize()), admission.MaxUnreservedBytes) {
+		return nil
+	}
+	return r.request.ResizeReservation(2 * r.pageSize)
 }
 
 func (r *Reader) releaseEmptyPage() {

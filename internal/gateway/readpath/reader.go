@@ -16,6 +16,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
+	"github.com/corvane/certkv/internal/gateway/watch"
 	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
@@ -29,6 +30,7 @@ type Service struct {
 	cache       *bodycache.Cache
 	loads       loadedBodies
 	keptWindows *semaphore.Weighted // see Download.keepsWindow
+	hub         *watch.Hub
 	metrics     metrics
 }
 
@@ -43,9 +45,12 @@ func NewService(admitter *inflight.Admitter, index *indexclient.Client, storage 
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	hub := watch.NewHub(admitter.Loop, index)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "waiting_requests", Help: "Requests that wait for a change."},
+		func() float64 { return float64(hub.CountWatchers()) })
 	return &Service{
 		Base: admitter.Base, scheduler: admitter.Scheduler, logLimit: admitter.LogLimit,
-		index: index, storage: storage, cache: cache,
+		index: index, storage: storage, cache: cache, hub: hub,
 		loads:       loadedBodies{loaded: map[bodycache.Key]*loadedBody{}},
 		keptWindows: semaphore.NewWeighted(maxKeptWindowCount),
 		metrics: metrics{

@@ -16,6 +16,8 @@ import (
 // minFailureTime is the time without a success after which a failure drains a stream.
 const minFailureTime = 5 * time.Second
 
+const memoryPollInterval = 20 * time.Millisecond
+
 var errCanceled = errors.New("the client has canceled the request")
 
 // Request is an open request of a stream. It belongs to one task at a time, until Close.
@@ -89,6 +91,23 @@ func (r *Request) IsDisconnected(task *eventloop.Task) bool {
 	defer r.session.mutex.Unlock()
 	r.waiter = task
 	return r.isCanceled.Load()
+}
+
+// ReleaseMemory keeps a request that waits for minutes from displacing others. Its caller limits the number of those.
+func (r *Request) ReleaseMemory() (size int64) {
+	size = r.lease.GetSize()
+	r.lease.Release()
+	return size
+}
+
+// RestoreMemory follows ReleaseMemory. It waits until the response has its memory, or the client has left.
+func (r *Request) RestoreMemory(task *eventloop.Task, size int64) {
+	for ; !r.isCanceled.Load(); task.Sleep(memoryPollInterval) {
+		if lease, ok := r.session.server.requestMemory.TryAcquire(r.session.shareID, size); ok {
+			r.lease = lease
+			return
+		}
+	}
 }
 
 // DrainFailingStream follows a server error, which another gateway might not have had. It asks the client to send its next

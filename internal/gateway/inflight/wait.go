@@ -1,0 +1,31 @@
+package inflight
+
+import (
+	"time"
+
+	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/gateway/limits"
+)
+
+// finalReadTime is how long before its caller's timeout a wait ends.
+const finalReadTime = time.Second
+
+// GetWaitEnd returns when a request that may wait for duration has to read for the last time.
+func (r *Request) GetWaitEnd(duration time.Duration) time.Time {
+	if !r.callerDeadline.IsZero() {
+		timeout := r.callerDeadline.Sub(r.StartedAt)
+		duration = min(duration, timeout-min(timeout/2, finalReadTime))
+	}
+	return r.StartedAt.Add(duration)
+}
+
+// Resume follows a wait for a change. The read continues like a new one, with a new deadline and a new check of its token, except
+// that it is not counted again. key is that of Admit.
+func (r *Request) Resume(key []byte) error {
+	r.StartedAt, r.timing, r.isResumed = time.Now(), timing{}, true
+	r.Deadline, r.hasLateInput = r.StartedAt.Add(limits.AnswerTimeout), true
+	if err := r.ConfirmValidity(); err != nil {
+		return err
+	}
+	return r.waitForAdmission(key, admission.ReadCost)
+}
