@@ -233,8 +233,8 @@ func TestGroupsShareFrames(t *testing.T) {
 	n.simulator.RunFor(time.Second)
 	initialFrameCount := n.frameCount
 	n.simulator.RunFor(time.Second)
-	const orderedPairCount, tickCount = 6, 11
-	require.LessOrEqual(t, n.frameCount-initialFrameCount, 2*orderedPairCount*tickCount)
+	const orderedPairCount, tickCount, probeCount = 6, 11, 3 // Probes for slow nodes leave between the ticks.
+	require.LessOrEqual(t, n.frameCount-initialFrameCount, 2*orderedPairCount*(tickCount+probeCount))
 }
 
 func TestReadBarriersShareRounds(t *testing.T) {
