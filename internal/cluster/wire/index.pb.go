@@ -378,9 +378,11 @@ type LookupResponse struct {
 	// As in CommitResponse.
 	ElapsedMs int64 `protobuf:"varint,6,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// None, or one per key: an unverified copy of its value, or empty.
-	Values        [][]byte `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Values [][]byte `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
+	// The least time that the caller should leave between its lookups for this group: 0, or a power of 2 up to 16.
+	RoundIntervalMs uint32 `protobuf:"varint,10,opt,name=round_interval_ms,json=roundIntervalMs,proto3" json:"round_interval_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -474,6 +476,13 @@ func (x *LookupResponse) GetValues() [][]byte {
 		return x.Values
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetRoundIntervalMs() uint32 {
+	if x != nil {
+		return x.RoundIntervalMs
+	}
+	return 0
 }
 
 type ReplicaTerm struct {
@@ -1984,7 +1993,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x14caller_confirms_term\x18\x03 \x01(\bR\x12callerConfirmsTerm\x120\n" +
 	"\x14cached_hash_prefixes\x18\x04 \x03(\aR\x12cachedHashPrefixes\x12%\n" +
 	"\x0eoffered_values\x18\x05 \x03(\fR\rofferedValues\x124\n" +
-	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xa3\x02\n" +
+	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xcf\x02\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\fR\x05heads\x12'\n" +
 	"\x0funowned_indexes\x18\x02 \x03(\rR\x0eunownedIndexes\x12+\n" +
@@ -1995,7 +2004,9 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x06 \x01(\x03R\telapsedMs\x12\x16\n" +
-	"\x06values\x18\a \x03(\fR\x06values\"[\n" +
+	"\x06values\x18\a \x03(\fR\x06values\x12*\n" +
+	"\x11round_interval_ms\x18\n" +
+	" \x01(\rR\x0froundIntervalMs\"[\n" +
 	"\vReplicaTerm\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +

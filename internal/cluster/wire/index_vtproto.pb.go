@@ -112,6 +112,7 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 	r.TimeMs = m.TimeMs
 	r.Term = m.Term
 	r.ElapsedMs = m.ElapsedMs
+	r.RoundIntervalMs = m.RoundIntervalMs
 	if rhs := m.Heads; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -911,6 +912,9 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RoundIntervalMs != that.RoundIntervalMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1906,6 +1910,11 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoundIntervalMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundIntervalMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.DivergedIndexes) > 0 {
 		var pksize2 int
@@ -3538,6 +3547,9 @@ func (m *LookupResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.RoundIntervalMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundIntervalMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5173,6 +5185,25 @@ func (m *LookupResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DivergedIndexes", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundIntervalMs", wireType)
+			}
+			m.RoundIntervalMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundIntervalMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -9845,6 +9876,25 @@ func (m *LookupResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DivergedIndexes", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundIntervalMs", wireType)
+			}
+			m.RoundIntervalMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundIntervalMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
