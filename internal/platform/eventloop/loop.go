@@ -19,11 +19,11 @@ import (
 const (
 	// A runner takes this many jobs at a time.
 	chunkLength = 16
-	// Another runner starts if each would otherwise have more than this much work ahead.
-	maxRunnerBacklog = 250 * time.Microsecond
-	// Sharing memory with another runner costs a job about 2 µs, so short jobs get one only for a longer backlog.
-	maxShortJobTime    = 6 * time.Microsecond
-	maxShortJobBacklog = time.Millisecond
+	// Another runner starts if each would otherwise have more than this much work ahead. Waking one costs about
+	// 100 µs, and sharing memory with it about 2 µs per job.
+	maxRunnerBacklog = time.Millisecond
+	// maxChunkTime bounds the weight of one chunk in the mean time of a job.
+	maxChunkTime = 500 * time.Microsecond
 )
 
 // Loop runs jobs, which must not block and should end within about 100 µs. Jobs may run concurrently.
@@ -284,7 +284,7 @@ func (l *Loop) replaceChunk(taken *chunk, elapsed time.Duration) {
 	taken.startedCount.Store(0)
 	taken.isChecked = false
 	// A runner that was descheduled must not make all jobs look long.
-	l.meanJobTime += (min(elapsed, 2*maxRunnerBacklog) - time.Duration(taken.count)*l.meanJobTime) / (32 * chunkLength)
+	l.meanJobTime += (min(elapsed, maxChunkTime) - time.Duration(taken.count)*l.meanJobTime) / (32 * chunkLength)
 	if taken.isFlush {
 		l.runningFlushCount -= taken.count
 	} else {
@@ -306,11 +306,7 @@ func (l *Loop) replaceChunk(taken *chunk, elapsed time.Duration) {
 		l.jobs, l.nextJob = slices.Delete(l.jobs, 0, l.nextJob), 0
 	}
 	backlog := time.Duration(len(l.jobs)-l.nextJob) * l.meanJobTime
-	maxBacklog := maxRunnerBacklog
-	if l.meanJobTime <= maxShortJobTime {
-		maxBacklog = maxShortJobBacklog
-	}
-	if l.runnerCount < l.maxRunnerCount && backlog > time.Duration(l.runnerCount)*maxBacklog {
+	if l.runnerCount < l.maxRunnerCount && backlog > time.Duration(l.runnerCount)*maxRunnerBacklog {
 		l.startRunner()
 	}
 }
