@@ -61,7 +61,6 @@ func (s *scrubScan) close() {
 
 // runStep verifies the MANIFEST or one table, or hashes about scanStepBytes.
 func (s *scrubScan) runStep(throttle *pace.Throttle) (byteCount int64, isDone bool, err error) {
-	work := throttle.StartWork()
 	switch {
 	case !s.hasListedTables:
 		s.hasListedTables = true
@@ -70,12 +69,14 @@ func (s *scrubScan) runStep(throttle *pace.Throttle) (byteCount int64, isDone bo
 	case len(s.tablePaths) > 0:
 		path := s.tablePaths[0]
 		s.tablePaths = s.tablePaths[1:]
-		if byteCount, err = s.verifyTable(path, &work); err != nil {
+		throttle.Run(func(work *pace.Work) { byteCount, err = s.verifyTable(path, work) })
+		if err != nil {
 			err = fmt.Errorf("table=%s: %w", path, err)
 		}
 		return byteCount, false, err
 	default:
-		if byteCount, isDone, err = s.hashRecords(&work); isDone && err == nil {
+		throttle.Run(func(work *pace.Work) { byteCount, isDone, err = s.hashRecords(work) })
+		if isDone && err == nil {
 			// A wrong record that has been overwritten leaves a wrong sum, which the receiver of a snapshot would refuse.
 			_, _, err = verifyChecksum(s.view, s.checkedKinds)
 		}

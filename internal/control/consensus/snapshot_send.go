@@ -95,9 +95,8 @@ func (s *outgoingSnapshot) readChunk(targetBytes int, throttle *pace.Throttle) (
 		}
 		s.iterator.First()
 	}
-	work := throttle.StartWork()
 	// Nothing reads the previous chunk while the next one is needed.
-	s.buffer, err = appendRecords(s.buffer[:0], s.iterator, targetBytes, &work)
+	throttle.Run(func(work *pace.Work) { s.buffer, err = appendRecords(s.buffer[:0], s.iterator, targetBytes, work) })
 	if s.store.isDamaged.Load() {
 		err = errStoreDamaged
 	}

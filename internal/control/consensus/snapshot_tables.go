@@ -20,18 +20,10 @@ type tableLoader struct {
 	path   string
 }
 
-func (l *tableLoader) writeChunk(store *Store, chunk *protocol.Chunk, throttle *pace.Throttle) error {
-	work := throttle.StartWork()
-	decoder := protocol.NewDecoder(chunk.Data)
-	for decoder.HasMore() {
-		key, value := decoder.ReadBytes(), decoder.ReadBytes()
-		if err := decoder.Err(); err != nil {
-			return err
-		}
-		if err := l.writeRecord(store, key, value); err != nil {
-			return err
-		}
-		work.CountStep()
+func (l *tableLoader) writeChunk(store *Store, chunk *protocol.Chunk, throttle *pace.Throttle) (err error) {
+	throttle.Run(func(work *pace.Work) { err = l.writeRecords(store, chunk.Data, work) })
+	if err != nil {
+		return err
 	}
 	if l.writer == nil || !chunk.IsLast && l.writer.Raw().EstimatedSize() < snapshotTableBytes {
 		return nil
@@ -40,6 +32,19 @@ func (l *tableLoader) writeChunk(store *Store, chunk *protocol.Chunk, throttle *
 		return err
 	}
 	return store.DB.Ingest(context.Background(), []string{l.path})
+}
+
+func (l *tableLoader) writeRecords(store *Store, encoded []byte, work *pace.Work) error {
+	for decoder := protocol.NewDecoder(encoded); decoder.HasMore(); work.CountStep() {
+		key, value := decoder.ReadBytes(), decoder.ReadBytes()
+		if err := decoder.Err(); err != nil {
+			return err
+		}
+		if err := l.writeRecord(store, key, value); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *tableLoader) writeRecord(store *Store, key, value []byte) error {

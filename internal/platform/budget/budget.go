@@ -27,6 +27,8 @@ const (
 )
 
 const (
+	// Work on a thread of low priority delays requests half as much, so it keeps twice as much.
+	minYieldingShare = 2 * MinShare
 	// Beside urgent work, normal work gets this fraction of the share, but at least MinShare.
 	displacedFraction = 1.0 / 4
 
@@ -134,7 +136,11 @@ func (b *Budget) ComputePause(priority Priority, duration time.Duration, now tim
 
 // NewThrottle returns a throttle whose full rate is a quarter of coreCount cores. A node has one for each priority.
 func (b *Budget) NewThrottle(priority Priority, coreCount int) *pace.Throttle {
-	return pace.NewScaledThrottle(coreCount, func(now time.Time) float64 { return b.UseShare(priority, now) })
+	if priority == Urgent {
+		return pace.NewScaledThrottle(coreCount, func(now time.Time) float64 { return b.UseShare(Urgent, now) })
+	}
+	getShare := func(now time.Time) float64 { return max(b.UseShare(Normal, now), minYieldingShare) }
+	return pace.NewYieldingThrottle(coreCount, getShare, (&lowPriorityThreads{jobs: make(chan func())}).runJob)
 }
 
 func (b *Budget) updateShare(now time.Time) float64 {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // testNode drives a Budget in virtual time.
@@ -114,4 +116,21 @@ func TestPauseStretchesWorkToItsShare(t *testing.T) {
 	node.serveWithoutWork(time.Millisecond)
 	require.Equal(t, 31*time.Second, node.ComputePause(Normal, time.Second, node.now))
 	require.Zero(t, (*Budget)(nil).ComputePause(Normal, time.Second, node.now))
+}
+
+func TestOnlyNormalWorkAtAReducedShareRunsAtLowPriority(t *testing.T) {
+	ownNiceness := getNiceness()
+	measureNiceness := func(throttle *pace.Throttle) (niceness int) {
+		throttle.Run(func(*pace.Work) { niceness = getNiceness() })
+		return niceness
+	}
+	loaded := &Budget{reduction: 1 - MinShare, updatedAt: time.Now().Add(time.Hour)}
+	throttle := loaded.NewThrottle(Normal, 4)
+	for range 100 {
+		require.Equal(t, min(ownNiceness+nicenessIncrement, 19), measureNiceness(throttle))
+		require.Equal(t, ownNiceness, getNiceness())
+	}
+	require.Equal(t, ownNiceness, measureNiceness(loaded.NewThrottle(Urgent, 4)))
+	require.Equal(t, ownNiceness, measureNiceness((&Budget{}).NewThrottle(Normal, 4)))
+	require.Equal(t, ownNiceness, measureNiceness(nil))
 }

@@ -24,6 +24,8 @@ type Throttle struct {
 	getShare  func(now time.Time) float64 // the fraction of coreCount, or nil
 	now       func() time.Time
 	sleep     func(time.Duration)
+	// runAtLowPriority is nil, or runs the jobs of Run while the share is reduced.
+	runAtLowPriority func(job func())
 
 	mutex sync.Mutex
 	// resumeAt is when the allowed cores would have finished all work so far.
@@ -39,6 +41,13 @@ func NewThrottle(coreCount int) *Throttle {
 func NewScaledThrottle(coreCount int, getShare func(now time.Time) float64) *Throttle {
 	throttle := NewThrottle(coreCount)
 	throttle.getShare = getShare
+	return throttle
+}
+
+// NewYieldingThrottle is NewScaledThrottle for work that no request waits for, and that goes through Run.
+func NewYieldingThrottle(coreCount int, getShare func(now time.Time) float64, runAtLowPriority func(job func())) *Throttle {
+	throttle := NewScaledThrottle(coreCount, getShare)
+	throttle.runAtLowPriority = runAtLowPriority
 	return throttle
 }
 
@@ -63,6 +72,20 @@ func (t *Throttle) StartWork() Work {
 		return Work{}
 	}
 	return Work{throttle: t, sliceStart: t.now()}
+}
+
+// Run calls compute with a new Work. A yielding Throttle whose share is reduced does so on a thread of low priority,
+// so compute must hold no lock for longer than an instant.
+func (t *Throttle) Run(compute func(*Work)) {
+	job := func() {
+		work := t.StartWork()
+		compute(&work)
+	}
+	if t != nil && t.runAtLowPriority != nil && t.getShare(t.now()) < 1 {
+		t.runAtLowPriority(job)
+	} else {
+		job()
+	}
 }
 
 // CountStep follows each step of at most some tens of microseconds, and pauses at the end of a slice.
