@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -11,8 +10,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/buffer"
-	"github.com/corvane/certkv/internal/storage/reconcile"
-	"github.com/corvane/certkv/internal/storage/segment"
 )
 
 const (
@@ -22,13 +19,6 @@ const (
 	smallResponseMemory = 64 << 20
 	largeResponseMemory = 256 << 20
 	maxMemoryWait       = 2 * time.Second
-	// A repair fetch that waits this long for the limit is deferred, so that it tries another source and does not time out.
-	maxRepairWait = 500 * time.Millisecond
-	// After reading for this long, a repair fetch defers its remaining bodies, so that it does not time out on a slow disk.
-	maxRepairReadDuration = 500 * time.Millisecond
-	// repairReadCostBytes is charged for each disk operation of a repair. Small bodies would otherwise take all of a disk's
-	// operations, even at the minimum rate.
-	repairReadCostBytes = 16 << 10
 )
 
 // Attachments holds the bodies of a response until Release.
@@ -57,75 +47,33 @@ func (s *Service) FetchBodies(ctx context.Context, request *wire.FetchBodiesRequ
 	if len(request.StorageIds)%body.StorageIDSize != 0 {
 		return nil, Attachments{}, rpc.Errorf(rpc.CodeInvalid, "storage_ids is %d bytes, expected a multiple of %d", len(request.StorageIds), body.StorageIDSize)
 	}
-	// The wait precedes the lookups, which a deferred request would otherwise repeat.
-	idCount := len(request.StorageIds) / body.StorageIDSize
-	if request.IsRepair && idCount > 0 && !s.admitRepair(ctx, body.StorageID(request.StorageIds), idCount*repairReadCostBytes) {
-		return &wire.FetchBodiesResponse{Sizes: slices.Repeat([]int32{wire.SizeDeferred}, idCount)}, Attachments{}, nil
+	if request.IsRepair {
+		return s.fetchForRepair(ctx, request)
 	}
 	startTime := s.config.Runtime.Now()
-	sizes, bodyCount, byteCount := s.planResponse(request.StorageIds)
+	sizes, attachments, err := s.prepareResponse(ctx, request.StorageIds)
+	if err != nil {
+		return nil, Attachments{}, err
+	}
+	for index, size := range sizes {
+		if size >= 0 {
+			sizes[index] = s.attachBody(&attachments, getCacheKey(request, index), false)
+		}
+	}
+	s.recordFetch(&attachments, false, startTime)
+	return &wire.FetchBodiesResponse{Sizes: sizes}, attachments, nil
+}
+
+// prepareResponse returns the sizes of the bodies that one response can have, and reserves their memory.
+func (s *Service) prepareResponse(ctx context.Context, encodedIDs []byte) ([]int32, Attachments, error) {
+	sizes, bodyCount, byteCount := s.planResponse(encodedIDs)
 	for _, size := range sizes {
 		if size == wire.SizeAbsent {
 			s.absentCount.Add(1)
 		}
 	}
-	response := &wire.FetchBodiesResponse{Sizes: sizes}
-	if request.IsRepair {
-		s.sourceLimiter.Charge(byteCount + (bodyCount-idCount)*repairReadCostBytes)
-	}
 	memory, err := s.acquireMemory(ctx, byteCount)
-	if err != nil {
-		return nil, Attachments{}, err
-	}
-	attachments := Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, reservedBytes: byteCount}
-	readDeadline := s.config.Runtime.Now().Add(maxRepairReadDuration)
-	hasTime := func() bool { return !s.config.Runtime.Now().After(readDeadline) }
-	var batched map[body.StorageID][]byte
-	if request.IsRepair {
-		batched = s.readBatch(&attachments, request.StorageIds, sizes, hasTime)
-	}
-	for index, size := range sizes {
-		data, isBatched := batched[body.StorageID(request.StorageIds[index*body.StorageIDSize:])]
-		switch {
-		case size < 0:
-		case isBatched:
-			attachments.Bodies, sizes[index] = append(attachments.Bodies, data), int32(len(data))
-		case request.IsRepair && len(attachments.Bodies)+len(batched) > 0 && !hasTime():
-			sizes[index] = wire.SizeDeferred
-			s.sourceLimiter.Charge(-int(size) - repairReadCostBytes)
-		default:
-			sizes[index] = s.attachBody(&attachments, getCacheKey(request, index), request.IsRepair)
-		}
-	}
-	s.recordFetch(&attachments, request.IsRepair, startTime)
-	return response, attachments, nil
-}
-
-// admitRepair waits for the budget of a fetch from the placement group of id.
-func (s *Service) admitRepair(ctx context.Context, id body.StorageID, costBytes int) bool {
-	return s.sourceLimiter.TryWait(ctx, reconcile.GetRepairPriority(s.config.Maps.Get(), id), costBytes, maxRepairWait)
-}
-
-// readBatch returns the small bodies among encodedIDs that it could read together, in a buffer of attachments.
-func (s *Service) readBatch(attachments *Attachments, encodedIDs []byte, sizes []int32, hasTime func() bool) map[body.StorageID][]byte {
-	var ids []body.StorageID
-	byteCount := 0
-	for index, size := range sizes {
-		if size >= 0 && size <= segment.MaxBatchedBodyBytes {
-			ids, byteCount = append(ids, body.StorageID(encodedIDs[index*body.StorageIDSize:])), byteCount+int(size)
-		}
-	}
-	if s.config.AsyncStore == nil || len(ids) == 0 {
-		return nil
-	}
-	bodies, content := make(map[body.StorageID][]byte, len(ids)), buffer.Get(byteCount)
-	attachments.pooled, content = append(attachments.pooled, content), content[:0]
-	readCount := s.config.AsyncStore.ReadBatch(ids, hasTime, func(id body.StorageID, data []byte) {
-		content = append(content, data...)
-		bodies[id] = content[len(content)-len(data):]
-	})
-	s.sourceLimiter.Charge(min(readCount-len(bodies), 0) * repairReadCostBytes)
-	return bodies
+	return sizes, Attachments{Bodies: make([][]byte, 0, bodyCount), memory: memory, reservedBytes: byteCount}, err
 }
 
 func (s *Service) recordFetch(attachments *Attachments, isRepair bool, startTime time.Time) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/budget"
@@ -282,6 +283,47 @@ func TestRepairRateLimitsTheReadsOfSmallBodies(t *testing.T) {
 	startTime := c.now
 	require.True(t, isDone(c.nodes[1].reconcileOne()))
 	require.InDelta(t, 5, c.now.Sub(startTime).Seconds(), 1.5)
+}
+
+// adjacentBodies reads every batch with one disk operation, during which it calls onRead.
+type adjacentBodies struct {
+	AsyncStore
+	store  *memoryStore
+	onRead func()
+}
+
+func (a *adjacentBodies) ReadBatch(ids []body.StorageID, _ func() bool, visit func(body.StorageID, []byte)) (readCount int) {
+	a.onRead()
+	for _, id := range ids {
+		data, _ := a.store.Read(id)
+		visit(id, data)
+	}
+	return 1
+}
+
+func TestFetchOfAdjacentBodiesDoesNotDeferOthersForItsReads(t *testing.T) {
+	const bodyCount = 500
+	c, request := newTestCluster(t, 3), &wire.FetchBodiesRequest{IsRepair: true}
+	c.putBodies(bodyCount, 16, 2)
+	c.setSettings(&wire.Settings{RepairBytesPerSecond: 4 << 20})
+	source := c.nodes[2]
+	for id := range source.store.bodies {
+		request.StorageIds = append(request.StorageIds, id[:]...)
+	}
+	disk := &adjacentBodies{store: source.store, onRead: func() {}}
+	source.config.AsyncStore = disk
+	countFetchedBodies := func() int {
+		_, attachments, err := source.FetchBodies(t.Context(), request)
+		require.NoError(t, err)
+		defer attachments.Release()
+		return len(attachments.Bodies)
+	}
+	require.Equal(t, bodyCount, countFetchedBodies())
+	disk.onRead = func() {
+		disk.onRead = func() {}
+		require.Equal(t, bodyCount, countFetchedBodies())
+	}
+	require.Equal(t, bodyCount, countFetchedBodies())
 }
 
 func TestOrderWaitsForMembership(t *testing.T) {

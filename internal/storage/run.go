@@ -111,7 +111,7 @@ func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, 
 		dropSignal: node.NewSignal(), compactionSignal: node.NewSignal(), scrubSignal: node.NewSignal(),
 		budget: &budget.Budget{ReadCoreTimes: budget.ReadCoreTimes},
 	}
-	cpuThrottle := p.budget.NewThrottle(budget.Normal, runtime.GOMAXPROCS(0))
+	cpuThrottle := p.budget.NewThrottle(budget.Urgent, runtime.GOMAXPROCS(0))
 	storeOptions := segment.Options{
 		Directory: options.DataDirectory, ClusterID: base.Identity.ClusterID, NodeID: base.Identity.NodeID,
 		CapacityBytes: options.CapacityBytes, OnCorrupt: p.restoreCorruptCopy, Logger: base.Logger, CPUThrottle: cpuThrottle,

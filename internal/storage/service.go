@@ -73,7 +73,7 @@ type Service struct {
 	signer        *receipt.Signer
 	cache         bodyCache
 	pins          pin.Table
-	sourceLimiter *budget.Limiter
+	sourceLimiter sourceLimiter
 	// Large responses have their own budget, so that they cannot starve small ones.
 	smallResponseMemory, largeResponseMemory *semaphore.Weighted
 
@@ -88,7 +88,7 @@ func NewService(config ServiceConfig) *Service {
 		config: config, signer: receipt.NewSigner(config.ReceiptKey), cache: bodyCache{chunkcache.NewShared(config.CacheBytes)},
 		smallResponseMemory: semaphore.NewWeighted(smallResponseMemory), largeResponseMemory: semaphore.NewWeighted(largeResponseMemory),
 	}
-	service.sourceLimiter = service.newRepairLimiter()
+	service.sourceLimiter.Limiter = service.newRepairLimiter()
 	service.Reconciler = reconcile.New(reconcile.Config{
 		NodeID: config.NodeID, GetMap: config.Maps.Get, Store: config.Store, History: config.History, Pins: &service.pins, Lister: config.Lister,
 		Source: config.Source, Runtime: config.Runtime, Throttle: service.newRepairLimiter().Wait, CPUThrottle: config.CPUThrottle, Logger: config.Logger,
