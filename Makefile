@@ -31,7 +31,7 @@ install: build
 	install -m 755 bin/certkv '$(DESTDIR)$(PREFIX)/bin/certkv'
 
 up: build
-	@bin/certkv cluster up --detach $(UP_FLAGS)
+	@bin/certkv cluster up --detach --edges 1 $(UP_FLAGS)
 	@printf '\nor:\n\n  %s\n  %s\n  %s\n\n%s\n' "bin/certkv put greeting 'hello, world'" 'bin/certkv get greeting' 'bin/certkv status' \
 		'`make down` stops the cluster and keeps its data.'
 

@@ -77,6 +77,7 @@ func newClusterUpCommand(cluster *localcluster.Cluster) *cobra.Command {
 		},
 	}
 	command.Flags().AddFlagSet(creationFlags)
+	command.Flags().IntVar(&options.EdgeCount, "edges", 0, "number of edge processes, also for an existing cluster")
 	command.Flags().BoolVar(&isDetached, "detach", false, "return when the cluster serves, and leave it running")
 	command.Flags().DurationVar(&cluster.ReadyTimeout, "timeout", localcluster.DefaultReadyTimeout, "how long to wait until the cluster serves")
 	return command
@@ -122,6 +123,9 @@ func printClusterSummary(output io.Writer, directory string, description *localc
 		len(description.SelectRole(credentials.RoleControl)), len(description.SelectRole(credentials.RoleStorage)), len(description.Gateways))
 	fmt.Fprintf(output, "  curl -sS -w '\\n' -H 'Authorization: Bearer %s' -X PUT --data-binary 'hello, world' %s/v1/keys/greeting\n", description.Token, description.Gateways[0])
 	fmt.Fprintf(output, "  curl -sS -w '\\n' -H 'Authorization: Bearer %s' %s/v1/keys/greeting\n", description.Token, description.Gateways[0])
+	if len(description.Edges) > 0 {
+		fmt.Fprintf(output, "\nThe edge process serves workerd's KV binding at %s, and the same API at http://%s.\n", description.Edges[0].Address, description.Edges[0].APIAddress)
+	}
 }
 
 func newAddNodeCommand(cluster *localcluster.Cluster) *cobra.Command {

@@ -64,7 +64,7 @@ func newRootCommand(arguments []string) *cobra.Command {
 		newMissingCommand(), newNodeCommand(), newMaintenanceCommand(), newSettingsCommand(), newPlacementGroupsCommand(), newGroupCommand(), newRangeCommand())
 	addGroup(root, "Backup", newBackupCommand(), newRestoreCommand())
 	addGroup(root, "Development", newClusterCommand(), newBenchCommand())
-	addGroup(root, "Deployment", newInitCommand(), newCredentialsCommand(), newControlCommand(), newStorageCommand(), newGatewayCommand())
+	addGroup(root, "Deployment", newInitCommand(), newCredentialsCommand(), newControlCommand(), newStorageCommand(), newGatewayCommand(), newEdgeCommand())
 	return root
 }
 

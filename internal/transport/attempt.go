@@ -36,14 +36,15 @@ type attemptResult struct {
 // reservationError is an error of Request.ReserveMemory, which is no fault of the gateway.
 type reservationError struct{ error }
 
-func (t *Transport) attempt(ctx context.Context, baseURL string, request *Request) attemptResult {
+func (t *Transport) attempt(ctx context.Context, gateway *endpoint, request *Request) attemptResult {
+	baseURL := gateway.baseURL
 	if err := t.checkResponsive(ctx, baseURL, request); err != nil {
 		return classifyConnectionFailure(baseURL, err, false)
 	}
 	// net/http repeats some requests by itself on a new connection, so count the connections that carried this one.
 	var connectionCount atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectionCount.Add(1) }})
-	response, err := t.exchange(ctx, baseURL, request)
+	response, err := t.exchange(ctx, gateway, request)
 	if refusal, isRefused := errors.AsType[reservationError](err); isRefused {
 		return attemptResult{err: refusal.error, mayHaveApplied: true}
 	}
@@ -95,7 +96,8 @@ func classifyResponse(err *Error) attemptResult {
 	}
 }
 
-func (t *Transport) exchange(ctx context.Context, baseURL string, request *Request) (*Response, error) {
+func (t *Transport) exchange(ctx context.Context, gateway *endpoint, request *Request) (*Response, error) {
+	baseURL := gateway.baseURL
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(t.config.StallTimeout+request.Wait, func() { cancel(fmt.Errorf("no progress for %s", t.config.StallTimeout)) })
@@ -126,11 +128,21 @@ func (t *Transport) exchange(ctx context.Context, baseURL string, request *Reque
 	if len(request.Body) > 0 {
 		outgoing.ContentLength, outgoing.Body = int64(len(request.Body)), newRequestBody(request.Body, onProgress)
 	}
+	startedAt, isSampled := time.Since(processStart), request.isSampled()
+	if isSampled {
+		gateway.latency.recordStart(startedAt)
+	}
 	incoming, err := t.streams.Send(outgoing, stream.Exchange{BaseURL: baseURL, Target: request.Target, Body: request.Body, OnProgress: onProgress})
 	if err != nil {
 		return nil, err
 	}
 	defer incoming.Body.Close()
+	gateway.latency.recordAnswer()
+	isServed := incoming.StatusCode < http.StatusBadRequest || incoming.StatusCode == http.StatusNotFound
+	if isSampled && isServed && incoming.ContentLength <= maxSampledBytes {
+		now := time.Since(processStart)
+		t.recordLatency(gateway, now-startedAt, now)
+	}
 	if request.IsLongRunning && progress.IsWrapper(incoming) {
 		if incoming, err = progress.ReadResponse(progressReader{incoming.Body, onProgress}); err != nil { //nolint:bodyclose // It reads from the wrapper's.
 			return nil, err

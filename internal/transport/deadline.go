@@ -75,12 +75,12 @@ func (t *Transport) chooseDeadline(ctx context.Context, request *Request) error 
 }
 
 // attemptWithDeadline is attempt, but replaces a refused deadline if no attempt with it may have taken effect.
-func (t *Transport) attemptWithDeadline(ctx context.Context, baseURL string, request *Request, mayHaveApplied bool) attemptResult {
+func (t *Transport) attemptWithDeadline(ctx context.Context, gateway *endpoint, request *Request, mayHaveApplied bool) attemptResult {
 	for replacementCount := 0; ; replacementCount++ {
 		if err := request.reportRetryToken(); err != nil {
 			return attemptResult{err: err}
 		}
-		result := t.attempt(ctx, baseURL, request)
+		result := t.attempt(ctx, gateway, request)
 		refusal, _ := errors.AsType[*Error](result.err)
 		if refusal == nil || refusal.nextDeadline == "" {
 			return result

@@ -11,6 +11,9 @@ const avoidanceDuration = 10 * time.Second
 type endpoint struct {
 	baseURL      string
 	avoidedUntil atomic.Int64 // Unix nanoseconds; 0 unless the last attempt failed
+	latency      latency
+	// hostRank is the gateway's position in a random order, which decides the ones that a host keeps to.
+	hostRank int
 }
 
 func (e *endpoint) recordAttempt(isGatewayFault bool) {
@@ -27,27 +30,43 @@ func (e *endpoint) tryUse(now int64) bool {
 	return avoidedUntil == 0 || avoidedUntil <= now && e.avoidedUntil.CompareAndSwap(avoidedUntil, now+int64(avoidanceDuration))
 }
 
-// chooseEndpoint follows the tenant's preference, or else rotates. It skips the gateways that failed recently, and if
-// all did, it takes the oldest failure. overloaded, unless nil, has just refused this call, and follows the others that work.
-func (t *Transport) chooseEndpoint(overloaded *endpoint) *endpoint {
-	now, first := time.Now().UnixNano(), t.nextIndex.Add(1)
+// findMaxHostRank returns the rank up to which maxGatewayCount gateways work.
+func (t *Transport) findMaxHostRank(uptime time.Duration) int {
+	workingCount := 0
+	for rank, candidate := range t.byHostRank {
+		if candidate.avoidedUntil.Load() == 0 && !candidate.latency.isLagging(uptime) {
+			workingCount++
+		}
+		if workingCount == t.maxGatewayCount {
+			return rank
+		}
+	}
+	return len(t.endpoints)
+}
+
+// chooseEndpoint follows the tenant's preference, or else rotates. It skips the gateways that failed recently or lag
+// behind the others. If none is left, it takes one that lags, or the oldest failure. overloaded, unless nil, has just
+// refused this call, and follows the others that work.
+func (t *Transport) chooseEndpoint(overloaded *endpoint, startedAt time.Time) *endpoint {
+	now, uptime, first := startedAt.UnixNano(), startedAt.Sub(processStart), t.nextIndex.Add(1)
 	position, hasPreference := t.preference.DrawPosition()
-	var oldest *endpoint
+	maxHostRank := t.findMaxHostRank(uptime)
+	var lagging, oldest *endpoint
 	for rank := range len(t.endpoints) {
 		candidate := &t.endpoints[(first+uint64(rank))%uint64(len(t.endpoints))]
 		if hasPreference {
 			candidate = &t.endpoints[position.GetEndpointIndex(rank, len(t.endpoints))]
 		}
-		if candidate == overloaded {
-			continue
-		}
-		if candidate.tryUse(now) {
+		switch {
+		case candidate == overloaded || candidate.hostRank > maxHostRank:
+		case candidate.avoidedUntil.Load() == 0 && candidate.latency.shouldSkip(uptime):
+			lagging = cmp.Or(lagging, candidate)
+		case candidate.tryUse(now):
 			t.nextIndex.Add(uint64(rank))
 			return candidate
-		}
-		if oldest == nil || candidate.avoidedUntil.Load() < oldest.avoidedUntil.Load() {
+		case oldest == nil || candidate.avoidedUntil.Load() < oldest.avoidedUntil.Load():
 			oldest = candidate
 		}
 	}
-	return cmp.Or(overloaded, oldest)
+	return cmp.Or(overloaded, lagging, oldest)
 }

@@ -7,7 +7,7 @@ import (
 
 // Fork returns a transport for another tenant. It shares everything but the write deadline, the affinity and the retry budget, which are per tenant.
 func (t *Transport) Fork() *Transport {
-	fork := &Transport{config: t.config, authorization: t.authorization, connections: t.connections, streams: t.streams, endpoints: t.endpoints}
+	fork := &Transport{gateways: t.gateways, authorization: t.authorization}
 	fork.nextIndex.Store(t.nextIndex.Add(1))
 	return fork
 }

@@ -99,16 +99,50 @@ type Response struct {
 
 // Transport is safe for concurrent use.
 type Transport struct {
-	config        Config
+	*gateways
 	authorization []string
-	connections   *http.Transport
-	streams       *stream.Transport // sends through connections
-	endpoints     []endpoint        // sorted
 	preference    affinity.Preference
 	nextIndex     atomic.Uint64
 	deadlines     deadlineCache
 	unknownCalls  unknownCalls
 	retryBudget   retryBudget
+}
+
+// gateways is what the forks of a Transport share.
+type gateways struct {
+	config      Config
+	connections *http.Transport
+	streams     *stream.Transport // sends through connections
+	endpoints   []endpoint        // sorted
+	// byHostRank is nil unless requests keep to maxGatewayCount of the endpoints.
+	byHostRank      []*endpoint
+	maxGatewayCount int
+}
+
+// HostOptions are for a process that carries all requests of one host.
+type HostOptions struct {
+	// MaxGatewayCount bounds the gateways in use, which are drawn at random. One that fails or lags is replaced.
+	MaxGatewayCount int
+	// SourceIP, unless nil, is the address to dial from.
+	SourceIP net.IP
+}
+
+// NewForHost is NewWithoutToken for a long-running process, which sends every request over a stream.
+func NewForHost(config Config, options HostOptions) (*Transport, error) {
+	t, err := NewWithoutToken(config)
+	if err != nil {
+		return nil, err
+	}
+	t.streams, t.maxGatewayCount = stream.NewTransport(t.connections, 0), options.MaxGatewayCount
+	if options.SourceIP != nil {
+		t.connections.DialContext = (&net.Dialer{Timeout: dialTimeout, LocalAddr: &net.TCPAddr{IP: options.SourceIP}}).DialContext
+	}
+	if len(t.endpoints) > options.MaxGatewayCount {
+		for rank, index := range rand.Perm(len(t.endpoints)) {
+			t.endpoints[index].hostRank, t.byHostRank = rank, append(t.byHostRank, &t.endpoints[index])
+		}
+	}
+	return t, nil
 }
 
 // New checks config. It opens no connection.
@@ -130,7 +164,7 @@ func NewWithoutToken(config Config) (*Transport, error) {
 	}
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
-	t := &Transport{config: config, endpoints: make([]endpoint, len(config.Endpoints))}
+	t := &Transport{gateways: &gateways{config: config, endpoints: make([]endpoint, len(config.Endpoints))}}
 	for index, text := range slices.Sorted(slices.Values(config.Endpoints)) {
 		parsed, err := url.Parse(text)
 		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(text, "?#") {
@@ -169,8 +203,8 @@ func (t *Transport) Send(ctx context.Context, request *Request) error {
 	t.retryBudget.recordCall()
 	var overloaded *endpoint
 	for attemptCount := 1; ; attemptCount++ {
-		gateway, receivedLength := t.chooseEndpoint(overloaded), request.resumption.maxLength
-		result := t.attemptWithDeadline(ctx, gateway.baseURL, request, mayHaveApplied)
+		gateway, receivedLength := t.chooseEndpoint(overloaded, time.Now()), request.resumption.maxLength
+		result := t.attemptWithDeadline(ctx, gateway, request, mayHaveApplied)
 		if ctx.Err() == nil {
 			gateway.recordAttempt(result.isGatewayFault && !result.isOverload) // An overload may concern only this tenant or key.
 		}

@@ -12,7 +12,7 @@ const directory = process.env.CERTKV_CLUSTER_DIRECTORY;
 assert.ok(directory, "CERTKV_CLUSTER_DIRECTORY is not set; run `make test-clients`");
 const loadDescription = () => JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8"));
 
-export const { gateways: [origin], admin_token: adminToken } = loadDescription();
+export const { gateways: [origin], edges: [edge], admin_token: adminToken } = loadDescription();
 assert.match(origin, /^http:\/\/127\.0\.0\.1:\d+$/);
 export const baseURL = `${origin}/client/v4`;
 export const accountId = "any-account";

@@ -27,6 +27,7 @@ const (
 	Control = credentials.RoleControl
 	Storage = credentials.RoleStorage
 	Gateway = credentials.RoleGateway
+	Edge    = localcluster.RoleEdge
 )
 
 // Options describe a new cluster.
@@ -74,7 +75,7 @@ func Start(t *testing.T, edits ...func(*Options)) *Cluster {
 }
 
 // ReservePorts returns the first port of a block that no other test uses. A listener on the block's
-// last port is the lock. Nodes use only ports at the offsets 0 to 19 and 100.
+// last port is the lock. Nodes use only ports at the offsets 0 to 19 and 100, and edge processes those from 110.
 func ReservePorts(t *testing.T) int {
 	const firstPort, blockSize, blockCount = 23000, 200, 35
 	for _, blockIndex := range rand.Perm(blockCount) {
@@ -93,7 +94,7 @@ var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA
 // removeCluster fails the test if a node has crashed or exited by itself.
 func (c *Cluster) removeCluster() {
 	if description, err := c.launcher.Describe(); err == nil {
-		for _, node := range description.Nodes {
+		for _, node := range description.ListProcesses() {
 			log, _ := os.ReadFile(node.LogFile) // A node that never started has no log.
 			if crash := crashPattern.Find(log); crash != nil {
 				c.t.Errorf("%s crashed:\n%s", node.Name, crash)
@@ -101,7 +102,7 @@ func (c *Cluster) removeCluster() {
 				c.t.Errorf("%s exited by itself; its log ends with:\n%s", node.Name, log[max(0, len(log)-1500):])
 			}
 		}
-		if err := c.launcher.KillNodes(context.Background(), c.ListNodes()...); err != nil {
+		if err := c.launcher.KillNodes(context.Background(), append(c.ListNodes(), c.ListNodes(Edge)...)...); err != nil {
 			c.t.Error(err)
 		}
 	}
@@ -123,7 +124,7 @@ func (c *Cluster) getScratchDirectory() string { return filepath.Join(c.OutputDi
 func (c *Cluster) describeNodes() []localcluster.Node {
 	description, err := c.launcher.Describe()
 	require.NoError(c.t, err)
-	return description.Nodes
+	return description.ListProcesses()
 }
 
 // GetDirectory returns the directory with the cluster's authority and credentials.
@@ -137,10 +138,10 @@ func (c *Cluster) GetNode(name string) localcluster.Node {
 	return nodes[index]
 }
 
-// ListNodes returns the names of the nodes that have one of roles, or of all nodes.
+// ListNodes returns the names of the nodes that have one of roles, or of all nodes but the edge processes.
 func (c *Cluster) ListNodes(roles ...credentials.Role) (names []string) {
 	for _, node := range c.describeNodes() {
-		if (len(roles) == 0 || slices.Contains(roles, node.Role)) && !strings.HasSuffix(node.Name, duplicateSuffix) {
+		if (len(roles) == 0 && node.Role != Edge || slices.Contains(roles, node.Role)) && !strings.HasSuffix(node.Name, duplicateSuffix) {
 			names = append(names, node.Name)
 		}
 	}

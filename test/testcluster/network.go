@@ -50,12 +50,29 @@ func (c *Cluster) addPartition(script string, kind PartitionKind, first, second 
 		_, nodePort, _ := net.SplitHostPort(c.GetNode(c.ListNodes(Control)[0]).Address)
 		rules[0] += " tcp dport " + nodePort
 	}
+	c.reportEvent(fmt.Sprintf("partition (%s) from %d nodes:", kind, len(second)), first)
+	c.dropPackets(script, rules)
+}
+
+// CutOffEdge drops the packets between an edge process and the named gateways.
+func (c *Cluster) CutOffEdge(edge string, gateways ...string) {
+	c.RequirePartitions()
+	var rules []string
+	for _, gateway := range gateways {
+		_, port, _ := net.SplitHostPort(c.GetNode(gateway).Address)
+		address := c.GetNode(edge).SourceIP
+		rules = append(rules, "ip saddr "+address+" tcp dport "+port, "ip daddr "+address+" tcp sport "+port)
+	}
+	c.reportEvent("partition "+edge+" from", gateways)
+	c.dropPackets("", rules)
+}
+
+func (c *Cluster) dropPackets(script string, rules []string) {
 	// The input hook drops silently, as a network does. The output hook would give the sender an error.
 	script += fmt.Sprintf("add table %[1]s; add chain %[1]s input { type filter hook input priority 0; }", firewallTable)
 	for _, rule := range rules {
 		script += fmt.Sprintf("; add rule %s input %s drop", firewallTable, rule)
 	}
-	c.reportEvent(fmt.Sprintf("partition (%s) from %d nodes:", kind, len(second)), first)
 	runCommand(c.t, "nft", script)
 }
 

@@ -65,10 +65,7 @@ func (t *Target) GetTokenVariable() string {
 
 // Resolve returns the client's configuration. A local cluster's tokens go only to that cluster's gateways.
 func (t *Target) Resolve() (config client.Config, err error) {
-	config.Endpoints, config.RetryTimeout = t.Endpoints, cmp.Or(t.RetryTimeout, -1)
-	if text := os.Getenv(EndpointsVariable); len(t.Endpoints) == 0 && t.ClusterDirectory == "" && text != "" {
-		config.Endpoints = strings.Fields(strings.ReplaceAll(text, ",", " "))
-	}
+	config.Endpoints, config.RetryTimeout = t.getEndpoints(), cmp.Or(t.RetryTimeout, -1)
 	if config.Token, err = t.readToken(); err != nil {
 		return config, err
 	}
@@ -88,6 +85,28 @@ func (t *Target) Resolve() (config client.Config, err error) {
 	}
 	config.TLSConfig, err = loadAuthority(cmp.Or(t.AuthorityFile, os.Getenv(AuthorityFileVariable)))
 	return config, err
+}
+
+// ResolveForEdge is Resolve for a process that needs no token. It takes none from the environment or a local cluster.
+func (t *Target) ResolveForEdge() (config client.Config, err error) {
+	config.Endpoints = t.getEndpoints()
+	if len(config.Endpoints) == 0 {
+		return config, fmt.Errorf("no gateway: pass --endpoints or set %s", EndpointsVariable)
+	}
+	if t.TokenFile != "" {
+		if config.Token, err = t.readToken(); err != nil {
+			return config, err
+		}
+	}
+	config.TLSConfig, err = loadAuthority(cmp.Or(t.AuthorityFile, os.Getenv(AuthorityFileVariable)))
+	return config, err
+}
+
+func (t *Target) getEndpoints() []string {
+	if len(t.Endpoints) > 0 || t.ClusterDirectory != "" {
+		return t.Endpoints
+	}
+	return strings.Fields(strings.ReplaceAll(os.Getenv(EndpointsVariable), ",", " "))
 }
 
 func (t *Target) readToken() (string, error) {

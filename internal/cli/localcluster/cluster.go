@@ -51,8 +51,8 @@ func (c *Cluster) Describe() (*Description, error) {
 	if err != nil {
 		return nil, err
 	}
-	for index := range description.Nodes {
-		description.Nodes[index].setPaths(directory)
+	for node := range description.iterateProcesses {
+		node.setPaths(directory)
 	}
 	return description, nil
 }
@@ -84,7 +84,7 @@ func (c *Cluster) update(change func(*Description) error) (*Description, error) 
 }
 
 // Up starts every stopped node that was not removed, and returns when the cluster serves. If the directory holds no cluster,
-// it first creates one from options, which it ignores otherwise. On failure it stops the nodes that it started.
+// it first creates one from options, of which it otherwise uses only EdgeCount. On failure it stops the nodes that it started.
 func (c *Cluster) Up(ctx context.Context, options Options) (*Description, error) {
 	if !c.Exists() {
 		if err := c.create(options); err != nil {
@@ -93,11 +93,14 @@ func (c *Cluster) Up(ctx context.Context, options Options) (*Description, error)
 	}
 	var started []Node
 	description, err := c.update(func(description *Description) (err error) {
-		started, err = c.launchNodes(description, listStoppedNodes(ctx, description))
+		started, err = c.launchNodes(description, listStoppedNodes(ctx, description.Nodes))
 		return err
 	})
 	if err == nil {
 		err = c.waitUntilReady(ctx, description)
+	}
+	if err == nil && options.EdgeCount+len(description.Edges) > 0 {
+		description, err = c.startEdges(ctx, options.EdgeCount)
 	}
 	if err != nil {
 		return nil, errors.Join(err, killNodes(ctx, started))
@@ -153,11 +156,11 @@ func (c *Cluster) launchNodes(description *Description, nodes []*Node) (started 
 		}
 	}
 	nodeCounts := map[credentials.Role]int{}
-	for _, node := range description.Nodes {
+	for _, node := range description.ListProcesses() {
 		nodeCounts[node.Role]++
 	}
 	for _, node := range nodes {
-		if err := node.launch(executable, chooseMaxProcs(node.Role, nodeCounts[node.Role])); err != nil {
+		if err := node.launch(executable, description.buildCommandLine(node), chooseMaxProcs(node.Role, nodeCounts[node.Role])); err != nil {
 			return started, err
 		}
 		started = append(started, *node)
@@ -168,11 +171,11 @@ func (c *Cluster) launchNodes(description *Description, nodes []*Node) (started 
 // Down stops all nodes, paused ones too, and keeps their data. If ctx ends, it kills the remaining ones.
 func (c *Cluster) Down(ctx context.Context) error {
 	_, err := c.update(func(description *Description) error {
-		if err := stopNodes(ctx, description.Nodes); err != nil {
+		if err := stopNodes(ctx, description.ListProcesses()); err != nil {
 			return err
 		}
-		for index := range description.Nodes {
-			description.Nodes[index].PID, description.Nodes[index].StartTicks = 0, 0
+		for node := range description.iterateProcesses {
+			node.PID, node.StartTicks = 0, 0
 		}
 		return nil
 	})

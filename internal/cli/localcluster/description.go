@@ -34,6 +34,8 @@ type Description struct {
 	AdminToken string   `json:"admin_token"`
 	Token      string   `json:"token"`
 	Nodes      []Node   `json:"nodes"`
+	// Edges are the edge processes, whose CredentialsFile has an edge token.
+	Edges []Node `json:"edges,omitempty"`
 	// Port is the port of the first gateway. The ports of other nodes are derived from it.
 	Port int `json:"port"`
 }
@@ -44,6 +46,8 @@ type Node struct {
 	Role    credentials.Role `json:"role"`
 	Domain  string           `json:"domain"`
 	Address string           `json:"address"`
+	// APIAddress is where an edge process serves the native API. Its Address is for workerd.
+	APIAddress string `json:"api_address,omitempty"`
 	// SourceIP is the address that the node dials from. It is the host of Address, except on a gateway.
 	SourceIP string `json:"source_ip"`
 	// PID is the id of the process that was started last, which may have exited since. It is 0 after Down.
@@ -82,13 +86,27 @@ func LoadDescription(directory string) (*Description, error) {
 	return description, nil
 }
 
-// FindNode returns the node with the given name.
+// FindNode returns the node or the edge process with the given name.
 func (d *Description) FindNode(name string) (*Node, error) {
-	index := slices.IndexFunc(d.Nodes, func(node Node) bool { return node.Name == name })
-	if index < 0 {
-		return nil, fmt.Errorf("the cluster has no node named %q", name)
+	for node := range d.iterateProcesses {
+		if node.Name == name {
+			return node, nil
+		}
 	}
-	return &d.Nodes[index], nil
+	return nil, fmt.Errorf("the cluster has no node named %q", name)
+}
+
+// ListProcesses returns the nodes and the edge processes.
+func (d *Description) ListProcesses() []Node { return slices.Concat(d.Nodes, d.Edges) }
+
+func (d *Description) iterateProcesses(yield func(*Node) bool) {
+	for _, nodes := range [][]Node{d.Nodes, d.Edges} {
+		for index := range nodes {
+			if !yield(&nodes[index]) {
+				return
+			}
+		}
+	}
 }
 
 // SelectRole returns the nodes that have role.

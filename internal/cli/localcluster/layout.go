@@ -36,6 +36,7 @@ type Options struct {
 	ControlNodeCount int
 	StorageNodeCount int
 	GatewayCount     int
+	EdgeCount        int
 	// Port is the port of the first gateway.
 	Port              int
 	RepairDelay       time.Duration
@@ -48,7 +49,7 @@ type Options struct {
 	Arguments map[credentials.Role][]string
 }
 
-// DefaultOptions returns the options of the cluster that `make up` starts.
+// DefaultOptions returns the options of the cluster that `make up` starts, without its edge process.
 func DefaultOptions() Options {
 	return Options{
 		DomainCount: 6, ControlNodeCount: 6, StorageNodeCount: 6, GatewayCount: 1, Port: defaultPort,
@@ -122,7 +123,7 @@ func (d *Description) appendNode(directory string, role credentials.Role, index 
 func computeNodeIP(port int, role credentials.Role, index int) netip.Addr {
 	const hostsPerBlock, clusterCount = 250, maxPort/portsPerCluster + 1
 	clusterOctet := 1 + (port/portsPerCluster-defaultPort/portsPerCluster+clusterCount)%clusterCount
-	firstBlock := map[credentials.Role]int{credentials.RoleStorage: 0, credentials.RoleControl: 100, credentials.RoleGateway: 200}[role]
+	firstBlock := map[credentials.Role]int{credentials.RoleStorage: 0, credentials.RoleControl: 100, credentials.RoleGateway: 200, RoleEdge: 220}[role]
 	return netip.AddrFrom4([4]byte{127, byte(clusterOctet), byte(firstBlock + index/hostsPerBlock), byte(1 + index%hostsPerBlock)})
 }
 
@@ -130,6 +131,9 @@ func (n *Node) setPaths(directory string) {
 	n.DataDirectory = filepath.Join(directory, "data", n.Name)
 	n.LogFile = filepath.Join(directory, "logs", n.Name+".log")
 	n.CredentialsFile = deployment.Directory(directory).GetCredentialsPath(n.Name)
+	if n.Role == RoleEdge {
+		n.CredentialsFile = filepath.Join(directory, edgeTokenName)
+	}
 }
 
 func convertToNodeSpecs(nodes []Node) (specs []deployment.NodeSpec) {

@@ -111,10 +111,10 @@ func killNodes(ctx context.Context, nodes []Node) error {
 	return nil
 }
 
-// stopNodes stops gateways first and control nodes last, so that requests in progress can finish.
+// stopNodes stops edge processes first and control nodes last, so that requests in progress can finish.
 func stopNodes(ctx context.Context, nodes []Node) error {
 	err := sendSignals(nodes, syscall.SIGCONT)
-	for _, role := range slices.Backward(rolesInStartOrder[:]) {
+	for _, role := range slices.Backward(append(rolesInStartOrder[:], RoleEdge)) {
 		selected := (&Description{Nodes: nodes}).SelectRole(role)
 		err = errors.Join(err, sendSignals(selected, syscall.SIGTERM))
 		err = errors.Join(err, killNodes(ctx, waitForExit(ctx, selected, shutdownTimeout)))
@@ -133,9 +133,21 @@ func (n Node) checkAddressIsFree() error {
 	return listener.Close()
 }
 
+// buildCommandLine returns the arguments of the node's process.
+func (d *Description) buildCommandLine(node *Node) []string {
+	arguments := []string{string(node.Role), "--credentials", node.CredentialsFile, "--listen", node.Address, "--source-ip", node.SourceIP}
+	if node.Role == RoleEdge {
+		arguments[1] = "--token-file"
+		arguments = append(arguments, "--api-listen", node.APIAddress, "--endpoints", strings.Join(d.Gateways, ","))
+	} else if node.Role != credentials.RoleGateway {
+		arguments = append(arguments, "--data-dir", node.DataDirectory)
+	}
+	return append(arguments, node.Arguments...)
+}
+
 // launch starts the node in a process group of its own, so that it outlives the caller and its terminal.
 // In a session of its own, Linux's autogroups would give the busy gateway only an idle node's share of the cores.
-func (n *Node) launch(executable string, maxProcs int) error {
+func (n *Node) launch(executable string, arguments []string, maxProcs int) error {
 	for _, directory := range []string{n.DataDirectory, filepath.Dir(n.LogFile)} {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return err
@@ -146,11 +158,7 @@ func (n *Node) launch(executable string, maxProcs int) error {
 		return err
 	}
 	defer logFile.Close()
-	arguments := []string{string(n.Role), "--credentials", n.CredentialsFile, "--listen", n.Address, "--source-ip", n.SourceIP}
-	if n.Role != credentials.RoleGateway {
-		arguments = append(arguments, "--data-dir", n.DataDirectory)
-	}
-	command := exec.Command(executable, append(arguments, n.Arguments...)...)
+	command := exec.Command(executable, arguments...)
 	// The last value of a variable wins, so the caller's environment overrides the default.
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(maxProcs)}, os.Environ()...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Setpgid: true}

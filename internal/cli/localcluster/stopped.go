@@ -9,13 +9,13 @@ import (
 )
 
 // listStoppedNodes waits for the nodes that were killed, whose threads can hold their ports and locks a little longer.
-func listStoppedNodes(ctx context.Context, description *Description) (stopped []*Node) {
-	for index, node := range description.Nodes {
+func listStoppedNodes(ctx context.Context, nodes []Node) (stopped []*Node) {
+	for index, node := range nodes {
 		if node.IsRunning() && isKilled(node.PID) {
 			waitForExit(ctx, []Node{node}, killTimeout)
 		}
 		if !node.IsRemoved && !node.IsRunning() {
-			stopped = append(stopped, &description.Nodes[index])
+			stopped = append(stopped, &nodes[index])
 		}
 	}
 	return stopped

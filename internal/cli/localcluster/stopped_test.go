@@ -18,7 +18,7 @@ func TestNodeCountsAsStoppedDirectlyAfterSIGKILL(t *testing.T) {
 	state, err := readProcessState(command.Process.Pid)
 	require.NoError(t, err)
 	description := &Description{Nodes: []Node{{PID: command.Process.Pid, StartTicks: state.startTicks, CredentialsFile: "count=1"}}}
-	require.Empty(t, listStoppedNodes(t.Context(), description))
+	require.Empty(t, listStoppedNodes(t.Context(), description.Nodes))
 	require.NoError(t, command.Process.Kill())
-	require.Len(t, listStoppedNodes(t.Context(), description), 1)
+	require.Len(t, listStoppedNodes(t.Context(), description.Nodes), 1)
 }
