@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -78,7 +77,7 @@ func (w *world) corruptCopy() {
 	requireNoError(err)
 	offset := w.random.IntN(len(value))
 	for _, name := range names {
-		flipBit(n.disk.files, n.disk.files.PathJoin(dataDirectory, name), value, offset)
+		flipBit(n.disk.files, n.disk.files.PathJoin(dataDirectory, name), func(content []byte) int { return findCopy(name, content, id, value) }, offset)
 	}
 }
 
@@ -95,26 +94,26 @@ func (w *world) isOnDisk(n *node, id body.StorageID) bool {
 }
 
 func (w *world) isInFiles(n *node, id body.StorageID, names []string) bool {
-	value := w.history.operations[slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.getBodyRef().StorageID == id })].value
+	value := w.findValue(id)
 	return slices.ContainsFunc(names, func(name string) bool {
 		file, err := n.disk.files.Open(n.disk.files.PathJoin(dataDirectory, name))
 		requireNoError(err)
 		defer file.Close()
 		content, err := io.ReadAll(file)
 		requireNoError(err)
-		return bytes.Contains(content, value)
+		return findCopy(name, content, id, value) >= 0
 	})
 }
 
-// flipBit changes the byte at offset of the last occurrence of value in a file, if there is one.
-func flipBit(files vfs.FS, path string, value []byte, offset int) {
+// flipBit changes the byte at offset from the position that find returns, unless that is negative.
+func flipBit(files vfs.FS, path string, find func(content []byte) int, offset int) {
 	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	requireNoError(err)
 	defer file.Close()
 	content, err := io.ReadAll(file)
 	requireNoError(err)
-	if start := bytes.LastIndex(content, value); start >= 0 {
-		_, err = file.WriteAt([]byte{value[offset] ^ 1}, int64(start+offset))
+	if start := find(content); start >= 0 {
+		_, err = file.WriteAt([]byte{content[start+offset] ^ 1}, int64(start+offset))
 		requireNoError(errors.Join(err, file.Sync()))
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -39,7 +40,8 @@ func (w *world) corruptManifest() {
 		requireNoError(err)
 		for _, name := range names {
 			if strings.HasPrefix(store, fmt.Sprintf("%d-", groupID)) && strings.HasPrefix(name, "MANIFEST-") {
-				flipBit(files, files.PathJoin(path, name), []byte("leveldb.BytewiseComparator"), 0)
+				findComparator := func(content []byte) int { return bytes.LastIndex(content, []byte("leveldb.BytewiseComparator")) }
+				flipBit(files, files.PathJoin(path, name), findComparator, 0)
 			}
 		}
 	}

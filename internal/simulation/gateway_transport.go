@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -51,9 +52,9 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 		g.observeList(request)
 		forwardCall(c, listKeysMethod, request)
 	case *wire.CommitRequest:
-		sendCommit(c, commitMethod, request.CloneVT(), request.CloneVT())
+		sendCommit(c, commitMethod, request.CloneVT(), request.CloneVT(), make([]body.Placement, len(request.Writes)))
 	case *wire.ExecuteRequest:
-		sendCommit(c, executeMethod, request.CloneVT(), flattenRequest(request.CloneVT()))
+		sendCommit(c, executeMethod, request.CloneVT(), flattenRequest(request.CloneVT()), listPlacements(request))
 	case *wire.GetGroupTimeRequest:
 		forwardCall(c, getGroupTimeMethod, request)
 	case *wire.GatewayClock:
@@ -119,19 +120,19 @@ func (c *gatewayCall) sendStore(request *wire.StoreBodiesRequest, data []byte) {
 	})
 }
 
-// sendCommit sends sent, whose flat form is request.
-func sendCommit[Q message[Q]](c *gatewayCall, m method[Q, *wire.CommitResponse], sent Q, request *wire.CommitRequest) {
-	for _, write := range request.Writes {
-		c.observeAttempt(write)
+// sendCommit sends sent, whose flat form is request and placements.
+func sendCommit[Q message[Q]](c *gatewayCall, m method[Q, *wire.CommitResponse], sent Q, request *wire.CommitRequest, placements []body.Placement) {
+	for index, write := range request.Writes {
+		c.observeAttempt(write, placements[index])
 	}
 	var stall time.Duration
 	if len(request.Writes) > 0 && c.drawChance(c.faults.commitStallRate) {
 		stall = c.drawDuration(maxCommitStall)
 	}
-	c.sendForgedCommit(request)
+	c.sendForgedCommit(request, placements)
 	c.schedule(stall, func() {
 		m.start(c.process, c.nodeID, sent, c.timeout, func(response *wire.CommitResponse, err error) {
-			c.observeRefusals(request, response, err)
+			c.observeRefusals(request, placements, response, err)
 			c.deliverResponse(response, nil, err)
 		})
 	})
@@ -139,7 +140,7 @@ func sendCommit[Q message[Q]](c *gatewayCall, m method[Q, *wire.CommitResponse],
 
 // sendForgedCommit sometimes sends a put that the index must refuse, because its second receipt repeats the first or
 // has the signature of the first.
-func (c *gatewayCall) sendForgedCommit(request *wire.CommitRequest) {
+func (c *gatewayCall) sendForgedCommit(request *wire.CommitRequest, placements []body.Placement) {
 	if len(request.Writes) != 1 || len(request.Writes[0].Receipts) < 2 || !c.drawChance(badInputRate) {
 		return
 	}
@@ -147,9 +148,19 @@ func (c *gatewayCall) sendForgedCommit(request *wire.CommitRequest) {
 	write := request.Writes[0]
 	write.RequestId[0]++
 	write.Receipts[1] = &wire.Receipt{NodeId: pickElement(c.world, write.Receipts).NodeId, Signature: write.Receipts[0].Signature}
-	commitMethod.start(c.process, c.nodeID, request, c.timeout, func(response *wire.CommitResponse, err error) {
+	check := func(response *wire.CommitResponse, err error) {
 		if err == nil && response.Results[0].Status == wire.WriteStatus_WRITE_STATUS_COMMITTED {
 			c.reportViolation(CertifiedHeads, "%s committed with one valid receipt", c.findWriter(write))
 		}
-	})
+	}
+	if placements[0] == body.PlacedByHash {
+		commitMethod.start(c.process, c.nodeID, request, c.timeout, check)
+		return
+	}
+	var command wire.CommandBuffer
+	command.SetWrite(write)
+	command.GetFirstPut().Body.Placement = uint32(placements[0])
+	typed := request.ConvertToExecuteRequest()
+	typed.Submissions[0].Seal(&command.Command)
+	executeMethod.start(c.process, c.nodeID, typed, c.timeout, check)
 }

@@ -22,10 +22,11 @@ const maxRootBytesPerRecord = 32
 type oracle struct {
 	root *root.State // the state with the highest epoch that any replica has applied
 	// maps has the map of each epoch that some replica published.
-	maps     map[uint64]*clustermap.Map
-	leaders  map[groupTerm]uint64
-	statuses map[string]wire.WriteStatus // by request id
-	removals map[body.StorageID][]removal
+	maps       map[uint64]*clustermap.Map
+	leaders    map[groupTerm]uint64
+	statuses   map[string]wire.WriteStatus // by request id
+	removals   map[body.StorageID][]removal
+	placements map[*operation]placementRecord
 	// appliedIndexes has the highest index that any replica of each group has applied.
 	appliedIndexes map[uint32]uint64
 	// laggingLookupTimes has the last time at which each gateway looked up each key without a barrier while a leader lagged.
@@ -51,7 +52,7 @@ type removal struct {
 func newOracle() oracle {
 	return oracle{
 		root.NewState(), map[uint64]*clustermap.Map{}, map[groupTerm]uint64{}, map[string]wire.WriteStatus{},
-		map[body.StorageID][]removal{}, map[uint32]uint64{}, map[gatewayKey]time.Duration{},
+		map[body.StorageID][]removal{}, map[*operation]placementRecord{}, map[uint32]uint64{}, map[gatewayKey]time.Duration{},
 	}
 }
 
@@ -128,7 +129,7 @@ func (w *world) observeRootEntry(entry *root.Entry, data []byte) {
 		w.reportViolation(BoundedRootWork, "root entry has %d bytes for a map of %d records: %v", len(data), recordCount, entry)
 	}
 	for _, value := range w.history.values {
-		if hash := body.Sum(value); len(data) > body.HashSize && bytes.Contains(data, hash[:]) {
+		if hash := body.Sum(value); len(data) > body.HashSize && bytes.Contains(data, hash[body.ChosenPrefixLength/8:]) {
 			w.reportViolation(BoundedRootWork, "root entry names body %s: %v", hash, entry)
 		}
 	}
@@ -170,12 +171,13 @@ func (w *world) observeHead(key []byte, head *wire.Head, put *operation) {
 		updated := w.findPut(head.Metadata)
 		put.hash, put.size = updated.hash, updated.size
 	}
-	if !bytes.Equal(key, put.key) || head.GetBodyRef() != put.getBodyRef() {
+	if !bytes.Equal(key, put.key) || body.Hash(head.Hash) != put.hash || int(head.Size) != put.size {
 		w.reportViolation(VerifiedBodies, "key %q has head %v, which does not match %s", key, head, put)
 	}
 }
 
 func (w *world) observeSigners(head *wire.Head, put *operation) {
+	w.observePlacement(head, put)
 	domains := map[string]bool{}
 	for _, nodeID := range head.ReceiptNodeIds {
 		domains[w.getNode(nodeID).domain] = true

@@ -32,7 +32,7 @@ func (g *gatewayProcess) observeList(request *wire.ListKeysRequest) {
 }
 
 // observeAttempt records the signers of a put that the gateway is about to send, and the value that a copy has read.
-func (g *gatewayProcess) observeAttempt(write *wire.Write) {
+func (g *gatewayProcess) observeAttempt(write *wire.Write, placement body.Placement) {
 	if len(write.Receipts) == 0 {
 		return
 	}
@@ -52,15 +52,17 @@ func (g *gatewayProcess) observeAttempt(write *wire.Write) {
 	}
 	put.signers = signers
 	put.unrefusedAttemptCount++
+	g.addCandidate(put, placement)
 }
 
-func (w *world) observeRefusals(request *wire.CommitRequest, response *wire.CommitResponse, err error) {
+func (w *world) observeRefusals(request *wire.CommitRequest, placements []body.Placement, response *wire.CommitResponse, err error) {
 	if err != nil && rpc.Classify(err).Code == rpc.CodeUnknown {
 		return
 	}
 	for index, write := range request.Writes {
 		if len(write.Receipts) > 0 && (err != nil || response.Results[index].Status != wire.WriteStatus_WRITE_STATUS_COMMITTED) {
 			w.findWriter(write).unrefusedAttemptCount--
+			w.removeCandidate(w.findWriter(write), placements[index])
 		}
 	}
 }

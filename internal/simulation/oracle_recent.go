@@ -20,7 +20,7 @@ func (w *world) observeRecentReports(n *node, reports []*wire.ReconcileReport) {
 		for _, put := range w.history.operations {
 			isCovered := put.outcome == outcomeSucceeded && put.callFloor >= report.RecentFloor &&
 				len(put.signers) > 0 && put.signers[0].epoch < report.EpochFloor
-			if id := put.getBodyRef().StorageID; isCovered && prefix.Contains(id) && !w.hasHeldCopy(n, id) {
+			if id, isKnown := w.findStorageID(put); isCovered && isKnown && prefix.Contains(id) && !w.hasHeldCopy(n, id) {
 				w.reportViolation(RecentRepair, "%s finished the recent pass %v without the body of %s", n.name, report, put)
 			}
 		}

@@ -25,7 +25,8 @@ const (
 	passWorkerCount     = 3
 	storeMapWait        = 500 * time.Millisecond
 	minHeartbeatSpacing = 50 * time.Millisecond
-	maxBodyBytes        = 3 << 10
+	maxSmallBodyBytes   = 3 << 10
+	maxBodyBytes        = body.MaxChosenSize + maxSmallBodyBytes
 )
 
 var (

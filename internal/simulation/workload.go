@@ -112,10 +112,6 @@ func (o *operation) isRead() bool {
 	return o.kind == kindGet || o.kind == kindList || o.kind == kindCopySource
 }
 
-func (o *operation) getBodyRef() body.Ref {
-	return body.NewRef(o.hash, uint32(o.size), body.PlacedByHash)
-}
-
 // hasKnownValue is false for a copy until its commit is sent, and for an expiry update until its head is read.
 func (o *operation) hasKnownValue() bool { return o.hash != body.Hash{} }
 
@@ -144,8 +140,13 @@ func (w *world) createWorkload() {
 	}
 }
 
+// drawValue returns a value that is placed by its hash one time in three.
 func (w *world) drawValue() []byte {
-	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, w.random.Uint64()), 1+w.random.IntN(maxBodyBytes/8))
+	wordCount := 1 + w.random.IntN(maxSmallBodyBytes/8)
+	if w.drawChance(1.0 / 3) {
+		wordCount += body.MaxChosenSize / 8
+	}
+	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, w.random.Uint64()), wordCount)
 }
 
 // pickKey is skewed: busy keys race, and the bodies of quiet keys must outlive many faults.

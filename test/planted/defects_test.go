@@ -18,6 +18,9 @@ var preferDamagedNode = substitution{
 	"if nodeID == 1 {\nreturn -1\n}\nfor _, group := range current.Groups {",
 }
 
+// omitRecordPrefix lets the recovery of a segment without a footer rename its bodies.
+var omitRecordPrefix = substitution{"storage/segment/format.go", "if hasPrefixes && ", "if false && hasPrefixes && "}
+
 var defects = []defect{
 	{
 		name: "one node omits references", scenario: "TestCollectionWithLongPauses",
@@ -80,6 +83,10 @@ var defects = []defect{
 	{
 		name: "missing fsync of bodies", scenario: "TestPowerLoss", expected: lostBody,
 		substitutions: []substitution{{"storage/segment/writer.go", "s.recordSync(s.syncRecords(file))", "s.recordSync(nil)"}},
+	},
+	{
+		name: "record without its prefix", scenario: "TestPowerLossOfAllMembersKeepsChosenPlacements", expected: lostBody,
+		substitutions: []substitution{omitRecordPrefix},
 	},
 	{
 		name: "missing fsync of the log", scenario: "TestPowerLoss", expected: []history.Promise{history.PromiseDurable},

@@ -7,6 +7,7 @@
 //	the last call failed or hedged ask the peer last, and probe it               tracker.go
 //	unanswered fetches             ask the peer last; hedge beyond the budget    backlog.go
 //	bytes of stores in flight      delay a put before its first copy             window.go
+//	a stalled or failed store      place small bodies elsewhere                  store_progress.go
 //	a store's latency in its round report the peer to the root group as late     lateness.go
 //	bytes of pulls in flight       choose a repair's source and its timeout      pull.go
 package peerhealth
@@ -37,8 +38,9 @@ type Tracker struct {
 type peer struct {
 	probeAt time.Time // zero unless the peer is slow
 	// Each lane is a connection of its own.
-	fetches [rpc.LaneLong + 1]fetchBacklog
-	stores  [rpc.LaneLong + 1]sendWindow
+	fetches  [rpc.LaneLong + 1]fetchBacklog
+	stores   [rpc.LaneLong + 1]sendWindow
+	progress storeProgress
 	// These count the stores since the last TakeStoreCounts.
 	lateCount, timelyCount uint32
 	pulls                  pullLoad

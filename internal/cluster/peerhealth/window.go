@@ -51,14 +51,21 @@ func isSaturated(total sendWindow, maxRate float64, isOverloaded bool) bool {
 
 // StartStore records a call with byteCount bytes of bodies, which FinishStore ends.
 func (t *Tracker) StartStore(nodeID uint32, lane rpc.Lane, byteCount int) {
-	t.lockPeer(nodeID).stores[lane].inFlightBytes += byteCount
-	t.mutex.Unlock()
+	record := t.lockPeer(nodeID)
+	defer t.mutex.Unlock()
+	if record.stores[lane].inFlightBytes += byteCount; lane == rpc.LaneData {
+		record.progress.startCall(time.Now())
+	}
 }
 
 // FinishStore records the answer to a call, or its failure.
 func (t *Tracker) FinishStore(nodeID uint32, lane rpc.Lane, byteCount int, isAnswered bool, now time.Time) {
-	window := &t.lockPeer(nodeID).stores[lane]
+	record := t.lockPeer(nodeID)
 	defer t.mutex.Unlock()
+	if lane == rpc.LaneData {
+		record.progress.finishCall(isAnswered, &t.baseline, now)
+	}
+	window := &record.stores[lane]
 	window.inFlightBytes -= byteCount
 	if isAnswered {
 		window.bytesPerSecond, window.updatedAt = window.getRate(now)+float64(byteCount), now

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/peerhealth"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/buffer"
@@ -21,12 +22,14 @@ import (
 
 const (
 	// batchItemOverhead is the weight of an item in a batch beyond its body, which bounds the item count.
-	batchItemOverhead  = 1 << 10
-	storeTimeout       = 9 * time.Second
-	minRoundTimeout    = 250 * time.Millisecond
-	roundCheckInterval = 50 * time.Millisecond
-	minWindowPollDelay = 2 * time.Millisecond
-	maxWindowPollDelay = 100 * time.Millisecond
+	batchItemOverhead = 1 << 10
+	storeTimeout      = 9 * time.Second
+	minRoundTimeout   = 250 * time.Millisecond
+	// A small body leaves a silent group after this long, which doubles with each of its rounds.
+	minChosenRoundTimeout = 100 * time.Millisecond
+	roundCheckInterval    = 50 * time.Millisecond
+	minWindowPollDelay    = 2 * time.Millisecond
+	maxWindowPollDelay    = 100 * time.Millisecond
 )
 
 // ErrTooFewCopies reports that a Certification with IsReverificationOnly needs the body's bytes or a repair.
@@ -52,9 +55,6 @@ type Upload struct {
 	// mayBeQueued is set after a failed call, whose connection may still read Parts.
 	mayBeQueued atomic.Bool
 }
-
-// GetBodyRef returns where and how the upload is stored.
-func (u *Upload) GetBodyRef() body.Ref { return body.NewRef(u.Hash, uint32(u.Size), body.PlacedByHash) }
 
 // Release ends one use of the upload.
 func (u *Upload) Release() {
@@ -85,6 +85,8 @@ type Certification struct {
 	IsDuplicate bool
 	// IsReverificationOnly is set if Upload has no bytes.
 	IsReverificationOnly bool
+	// Placement is that of the last receipts. Each round of a small body chooses its own, except for a reverification.
+	Placement body.Placement
 	// Epoch is that of the last receipts. The next round uses it unless the placement group needs a newer one.
 	Epoch uint64
 	// holders probably stored the body in an earlier round, and are asked only to verify it again.
@@ -93,6 +95,10 @@ type Certification struct {
 	roundCount int
 	// firstFullAt is when a full member first refused the body.
 	firstFullAt time.Time
+}
+
+func (c *Certification) getBodyRef() body.Ref {
+	return body.NewRef(c.Upload.Hash, uint32(c.Upload.Size), c.Placement)
 }
 
 // storeRound sends a body to its members once.
@@ -160,11 +166,11 @@ func (r *storeResult) isStored() bool {
 // Certify runs one round, and returns receipts as soon as enough domains hold the body. The remaining write continues
 // in the background. Members are in distinct domains; the index group checks that again.
 func (c *Client) Certify(task *eventloop.Task, certification *Certification, deadline time.Time) ([]*wire.Receipt, error) {
-	if err := c.waitForWindows(task, certification, deadline); err != nil {
+	choice := c.placeBody(certification)
+	if err := c.waitForWindows(task, certification, choice, deadline); err != nil {
 		return nil, err
 	}
-	clusterMap, upload := c.Maps.Get(), certification.Upload
-	ref := upload.GetBodyRef()
+	clusterMap, upload, ref := c.Maps.Get(), certification.Upload, certification.getBodyRef()
 	group := clusterMap.FindPlacementGroup(ref.StorageID)
 	if !ref.GetRedundancy().IsDurable(len(group.GetMembers())) {
 		return nil, errors.New("the cluster has too few storage nodes; start or add some")
@@ -187,7 +193,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			if c.Maps.Get().FindPlacementGroup(ref.StorageID).ChangedEpoch > round.epoch {
 				cause = errPlacementChanged
 				break
-			} else if time.Now().After(deadline) {
+			} else if c.isRoundOver(round, choice, certification.roundCount, deadline) {
 				certification.roundCount++
 				break
 			}
@@ -204,7 +210,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 			continue
 		}
 		if result.status == wire.StoreStatus_STORE_STATUS_FULL && c.fullNodes.recordRefusedPut(certification, result.nodeID, time.Now()) {
-			if fullCount++; len(group.Members)-fullCount < cap(receipts) {
+			if fullCount++; len(group.Members)-fullCount < cap(receipts) && !choice.isHealthy { // Otherwise another group may have space.
 				return nil, ErrFull
 			}
 		}
@@ -226,12 +232,35 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 	return receipts, nil
 }
 
+// placeBody sets certification.Placement, and returns the zero choice unless it has chosen that. Release 33871786
+// would take a chosen prefix for damage, so that needs feature level 3.
+func (c *Client) placeBody(certification *Certification) placementChoice {
+	clusterMap := c.Maps.Get()
+	if certification.IsReverificationOnly || certification.Upload.Size > body.MaxChosenSize ||
+		!clusterMap.HasFeatureLevel(release.FeatureLevel3) || len(clusterMap.PlacementGroups) == 0 {
+		return placementChoice{}
+	}
+	choice := c.placements.placeBody(clusterMap, certification.Upload.Size)
+	certification.Placement, certification.holders = choice.placement, nil
+	return choice
+}
+
+func (c *Client) isAvoided(nodeID uint32, now time.Time) bool {
+	return c.health.IsAvoidedForStores(nodeID, now) || c.fullNodes.hasRefusedRecently(nodeID, now)
+}
+
+// isRoundOver reports whether a round should stop waiting for silent members. A chosen one can start again elsewhere.
+func (c *Client) isRoundOver(round *storeRound, choice placementChoice, earlierRoundCount int, deadline time.Time) bool {
+	canLeave := choice.placement != body.PlacedByHash && time.Since(round.timing.StartedAt) > minChosenRoundTimeout<<earlierRoundCount
+	return time.Now().After(deadline) || canLeave && c.placements.hasHealthyGroup(c.Maps.Get())
+}
+
 // waitForWindows waits until enough members for a certificate can be sent the body, so one slow member delays no put.
-func (c *Client) waitForWindows(task *eventloop.Task, certification *Certification, deadline time.Time) error {
-	if certification.IsDuplicate || certification.IsReverificationOnly {
+func (c *Client) waitForWindows(task *eventloop.Task, certification *Certification, choice placementChoice, deadline time.Time) error {
+	if choice.isHealthy || certification.IsDuplicate || certification.IsReverificationOnly {
 		return nil
 	}
-	lane, ref := selectStoreLane(certification.Upload.Size), certification.Upload.GetBodyRef()
+	lane, ref := selectStoreLane(certification.Upload.Size), certification.getBodyRef()
 	for delay := minWindowPollDelay; ; delay = min(2*delay, maxWindowPollDelay) {
 		clusterMap, now, openCount := c.Maps.Get(), time.Now(), 0
 		targets := selectTargets(make([]uint32, 0, body.MaxMemberCount), clusterMap, clusterMap.FindPlacementGroup(ref.StorageID).GetMembers())
@@ -273,9 +302,7 @@ func (c *Client) startStores(round *storeRound, clusterMap *clustermap.Map, memb
 		StartedAt: time.Now(), TransferTime: estimateTransferTime(round.upload.Size),
 		PendingNodeIDs: append(round.targetArray[:0], targets...), HasReverification: len(holders) > 0,
 	}
-	for _, nodeID := range targets {
-		c.startStore(storeTask{round, nodeID, slices.Contains(holders, nodeID)})
-	}
+	c.sendOrQueue(round, targets, holders)
 	return len(targets)
 }
 
@@ -283,19 +310,26 @@ func (c *Client) startStores(round *storeRound, clusterMap *clustermap.Map, memb
 func (c *Client) startMissingStores(round *storeRound, members, askedIDs, holders []uint32) (startedIDs []uint32) {
 	for _, nodeID := range selectTargets(nil, c.Maps.Get(), members) {
 		if !slices.Contains(askedIDs, nodeID) {
-			c.startStore(storeTask{round, nodeID, slices.Contains(holders, nodeID)})
 			startedIDs = append(startedIDs, nodeID)
 		}
 	}
+	c.sendOrQueue(round, startedIDs, holders)
 	return startedIDs
 }
 
-func (c *Client) startStore(task storeTask) {
-	task.upload.otherUserCount.Add(1)
-	if size := task.upload.Size; task.isReverification || size <= maxBatchedBodySize {
-		c.stores.Add(task)
-	} else {
-		c.sendStoreRequest(selectUnbatchedLane(size), task.nodeID, []storeTask{task})
+// sendOrQueue puts the queued stores into one batch, so that the put cannot commit before its last store has started.
+func (c *Client) sendOrQueue(round *storeRound, nodeIDs, holders []uint32) {
+	queued := make([]storeTask, 0, body.MaxMemberCount)
+	round.upload.otherUserCount.Add(int32(len(nodeIDs)))
+	for _, nodeID := range nodeIDs {
+		if task := (storeTask{round, nodeID, slices.Contains(holders, nodeID)}); task.isReverification || round.upload.Size <= maxBatchedBodySize {
+			queued = append(queued, task)
+		} else {
+			c.sendStoreRequest(selectUnbatchedLane(round.upload.Size), nodeID, []storeTask{task})
+		}
+	}
+	if len(queued) > 0 {
+		c.stores.Add(queued...)
 	}
 }
 
@@ -326,6 +360,10 @@ func (c *Certification) addHolder(nodeID uint32) {
 }
 
 func (c *Client) sendStores(tasks []storeTask) {
+	c.placements.endRound()
+	unsent := new(wire.StoreBodiesRequest) // Two members may answer before the request to the third one starts.
+	c.damage.startRequest(unsent)
+	defer c.damage.finishRequest(unsent)
 	describe := func(task storeTask) (uint32, int) { return task.nodeID, task.upload.Size + batchItemOverhead }
 	eventloop.SplitBatch(tasks, maxBatchBytes, describe, func(nodeID uint32, tasks []storeTask) { c.sendStoreRequest(rpc.LaneData, nodeID, tasks) })
 }
@@ -366,6 +404,9 @@ func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTas
 				c.damage.add(c.Maps.Get().FindPlacementGroup(task.ref.StorageID).Prefix, nodeID)
 			} else if !task.isReverification {
 				c.fullNodes.recordWrite(nodeID, task.upload.Size, task.timing.StartedAt)
+			}
+			if result.status == wire.StoreStatus_STORE_STATUS_FAILED || result.status == wire.StoreStatus_STORE_STATUS_FULL {
+				c.health.AvoidForStores(nodeID, now)
 			}
 			if err != nil {
 				task.upload.mayBeQueued.Store(true)

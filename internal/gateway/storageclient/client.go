@@ -24,12 +24,13 @@ const verifyTimeout = 3 * time.Second
 // Client batches the transfers of many tasks. It is safe for concurrent use.
 type Client struct {
 	*node.Base
-	health    peerhealth.Tracker
-	stores    *eventloop.Batcher[storeTask]
-	fetches   *eventloop.Batcher[fetchTask]
-	fullNodes fullNodes
-	damage    damageSet
-	hedges    prometheus.Counter
+	health     peerhealth.Tracker
+	stores     *eventloop.Batcher[storeTask]
+	fetches    *eventloop.Batcher[fetchTask]
+	fullNodes  fullNodes
+	placements *placementChooser
+	damage     damageSet
+	hedges     prometheus.Counter
 	// hasUnreadInput is rpc.Client.HasUnreadInput.
 	hasUnreadInput func(rpc.Target, rpc.Lane) bool
 	// settledEpoch is an epoch that the other nodes have had time to learn.
@@ -40,6 +41,7 @@ type Client struct {
 // Start returns a client whose background work runs until base is closed.
 func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, hasUnreadInput: base.Router.Client.HasUnreadInput}
+	c.placements = newPlacementChooser(base.Incarnation, c.isAvoided)
 	c.stores = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetStoreTime, c.sendStores)
 	c.fetches = eventloop.NewBatcher(base.Loop, c.sendFetches) // they follow the paced lookups
 	c.hedges = metrics.NewCounter(prometheus.CounterOpts{Name: "hedges_total", Help: "Body fetches that outlasted the hedge delay."})

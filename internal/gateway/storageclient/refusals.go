@@ -15,6 +15,9 @@ const (
 	// A refusal after a longer gap starts the delay again.
 	maxFullRefusalGap = time.Minute
 
+	// Small bodies avoid a node for this long after its last refusal.
+	fullAvoidanceDuration = 10 * time.Second
+
 	diskFullHint = "add storage nodes, or delete keys and run `certkv reconcile`"
 )
 
@@ -61,6 +64,13 @@ func (f *fullNodes) recordRefusal(nodeID uint32, size int, now time.Time) bool {
 	period.end, period.minSize = now, min(period.minSize, size)
 	f.periods[nodeID] = period
 	return now.Sub(period.start) >= fullReplacementDelay
+}
+
+func (f *fullNodes) hasRefusedRecently(nodeID uint32, now time.Time) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	period, isFull := f.periods[nodeID]
+	return isFull && now.Sub(period.end) < fullAvoidanceDuration
 }
 
 // recordRefusedPut also reports true once the put itself has waited that long, since others may take all freed space.

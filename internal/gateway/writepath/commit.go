@@ -125,7 +125,8 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		if err != nil {
 			return err
 		}
-		pending.mutation.GetPut().ReceiptEpoch = pending.certification.Epoch
+		put := pending.mutation.GetPut()
+		put.ReceiptEpoch, put.Body.Placement = pending.certification.Epoch, uint32(pending.certification.Placement)
 	}
 
 	if err := request.ConfirmValidity(); err != nil { // This process may have been paused while the group's elapsed time stood still.

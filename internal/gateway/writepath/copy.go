@@ -85,7 +85,7 @@ func (w *Writer) findSource(source CopySource) (*wire.Head, error) {
 // prepareCopy makes pending a put of the value of head, and charges it.
 func (w *Writer) prepareCopy(pending *pendingWrite, key []byte, source CopySource, head *wire.Head) error {
 	upload, put := &Upload{Hash: body.Hash(head.Hash), Size: int(head.Size)}, pending.mutation.GetPut()
-	pending.certification = storageclient.Certification{Upload: upload, IsReverificationOnly: true}
+	pending.certification = storageclient.Certification{Upload: upload, IsReverificationOnly: true, Placement: body.Placement(head.Placement)}
 	put.Body.Hash, put.Body.Size = upload.Hash[:], head.Size
 	if bytes.Equal(source.Key, key) { // It would otherwise undo a write that commits after findSource.
 		pending.mutation.Condition = restrictToVersion(pending.mutation.Condition, head.Version)

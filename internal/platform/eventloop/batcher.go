@@ -33,22 +33,21 @@ func NewScheduledBatcher[T any](loop *Loop, schedule pace.Schedule, send func([]
 	return b
 }
 
-// Add queues item.
-func (b *Batcher[T]) Add(item T) { b.addItem(item, false) }
+// Add queues items for one batch.
+func (b *Batcher[T]) Add(items ...T) { b.addItems(items, false) }
 
 // AddEarly queues item, and sends the whole batch by the next time of EarlySchedule.
-func (b *Batcher[T]) AddEarly(item T) { b.addItem(item, true) }
+func (b *Batcher[T]) AddEarly(item T) { b.addItems([]T{item}, true) }
 
-func (b *Batcher[T]) addItem(item T, isEarly bool) {
+func (b *Batcher[T]) addItems(items []T, isEarly bool) {
 	b.mutex.Lock()
-	b.pending = append(b.pending, item)
-	count, isFirstEarly := len(b.pending), isEarly && !b.hasEarlyItem
-	b.hasEarlyItem = b.hasEarlyItem || isEarly
+	isFirst, isFirstEarly := len(b.pending) == 0, isEarly && !b.hasEarlyItem
+	b.pending, b.hasEarlyItem = append(b.pending, items...), b.hasEarlyItem || isEarly
 	b.mutex.Unlock()
 	switch {
 	case isFirstEarly:
 		b.scheduleFlush(b.EarlySchedule)
-	case count == 1:
+	case isFirst:
 		b.scheduleFlush(b.schedule)
 	}
 }

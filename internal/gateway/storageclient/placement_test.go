@@ -1,0 +1,87 @@
+package storageclient
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+const chooserNodeCount = 60
+
+// buildPlacementMap gives nodes 1 to 6 twice as many groups as the others.
+func buildPlacementMap() *clustermap.Map {
+	built := &clustermap.Map{Nodes: map[uint32]*wire.Node{}, PrefixLength: 11}
+	for id := uint32(1); id <= chooserNodeCount; id++ {
+		built.Nodes[id] = &wire.Node{Id: id}
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1 << built.PrefixLength {
+		group := &wire.PlacementGroup{}
+		for len(group.Members) < body.Replication.MemberCount {
+			if id := 1 + random.Uint32N(chooserNodeCount+6)%chooserNodeCount; !slices.Contains(group.Members, id) {
+				group.Members = append(group.Members, id)
+			}
+		}
+		built.PlacementGroups = append(built.PlacementGroups, group)
+	}
+	return built
+}
+
+func avoidNoNode(uint32, time.Time) bool { return false }
+
+func TestRoundSharesOneGroupUpToItsLimit(t *testing.T) {
+	chooser, clusterMap := newPlacementChooser(1, avoidNoNode), buildPlacementMap()
+	counts := map[body.Placement]int{}
+	for _, bodyCount := range []int{3, 2*maxChoiceBodyCount + 1} {
+		for range bodyCount {
+			choice := chooser.placeBody(clusterMap, 100)
+			require.Equal(t, clusterMap.FindPlacementGroup(body.Hash{1}.GetStorageID(choice.placement)).Members, choice.members)
+			counts[choice.placement]++
+		}
+		chooser.endRound()
+	}
+	require.ElementsMatch(t, []int{3, maxChoiceBodyCount, maxChoiceBodyCount, 1}, slices.Collect(maps.Values(counts)))
+}
+
+func TestNodesFillInProportionToTheirGroups(t *testing.T) {
+	chooser, clusterMap, random := newPlacementChooser(1, avoidNoNode), buildPlacementMap(), rand.New(rand.NewPCG(3, 4))
+	byteCounts, totalBytes := map[uint32]float64{}, 0.0
+	for range 3000 {
+		for range 1 + random.IntN(maxChoiceBodyCount) {
+			size := 200 + random.IntN(2000)
+			for _, nodeID := range chooser.placeBody(clusterMap, size).members {
+				byteCounts[nodeID] += float64(size)
+			}
+			totalBytes += float64(size)
+		}
+		chooser.endRound()
+	}
+	for nodeID, node := range chooser.nodes {
+		expected := totalBytes * float64(node.groupCount) / float64(len(clusterMap.PlacementGroups))
+		require.InEpsilon(t, expected, byteCounts[nodeID], 0.06, "node %d", nodeID) // Uniform draws miss it by up to 25%.
+	}
+}
+
+func TestChoiceAvoidsUnhealthyMembersWhileItCan(t *testing.T) {
+	avoidedIDs, clusterMap := []uint32{10}, buildPlacementMap()
+	chooser := newPlacementChooser(1, func(nodeID uint32, _ time.Time) bool { return slices.Contains(avoidedIDs, nodeID) })
+	clusterMap.Nodes[11].State, clusterMap.Nodes[12].IsDraining, clusterMap.Nodes[13].IsInMaintenance = wire.NodeState_NODE_STATE_SUSPECT, true, true
+	for range 1000 {
+		choice := chooser.placeBody(clusterMap, 100)
+		require.True(t, choice.isHealthy)
+		require.False(t, slices.ContainsFunc(choice.members, func(id uint32) bool { return 10 <= id && id <= 13 }), "%v", choice.members)
+		chooser.endRound()
+	}
+	avoidedIDs = slices.Collect(maps.Keys(clusterMap.Nodes))
+	choice := chooser.placeBody(clusterMap, 100)
+	require.False(t, choice.isHealthy)
+	require.Len(t, choice.members, body.Replication.MemberCount)
+}
