@@ -48,6 +48,9 @@ Both pass now. No real machine was suspended or paused.
 | | The gateway repeats a lookup after a clock sample, if the group's elapsed time has fallen behind. | Every election looks the same, so it changes the path of all gets around a failover. |
 | `paused_gateway_misses_control_outage` | A write waits for an uptime after each election. | It costs a round trip, and a restarted process has only its wall clock to show the pause. |
 
+`paused_control_nodes_serve_expired_key` was fixed later, with the first of those options. Both objections were wrong: the lock is taken once per batch, and a sample that the monotonic clock
+has extrapolated from the last report cannot contain a step. Only a sample that shows a pause is recorded. The SDK calls below now end at a detected pause, in place of the wall clock's test.
+
 ## Every use of elapsed time
 
 These come from a search for `time.Since`, `time.Until`, `Sub`, `After`, `Before` and `performance.now`, and were judged by reading. A stopped clock makes each duration too short.

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const (
@@ -13,11 +15,25 @@ const (
 	maxGroupSampleAge = 2 * ReportInterval
 )
 
-// Reporter decides when a gateway sends its wall clock to the control nodes. Only RequestReport is safe for concurrent use.
+// Reporter decides when a gateway sends its wall clock to the control nodes. Only StartReport is not safe for concurrent use.
 type Reporter struct {
-	reported          Local
+	last        atomic.Pointer[report]
+	isRequested atomic.Bool
+}
+
+type report struct {
+	Local
 	steadySinceUnixMs int64
-	isRequested       atomic.Bool
+}
+
+// ExtrapolateReport returns the last report, advanced to now by the monotonic clock, so that no step can be in it.
+// It returns nil before the first report.
+func (r *Reporter) ExtrapolateReport(nodeID uint32, now time.Time) *wire.GatewayClock {
+	last := r.last.Load()
+	if last == nil {
+		return nil
+	}
+	return &wire.GatewayClock{NodeId: nodeID, UnixMs: last.UnixMs + now.Sub(last.Now).Milliseconds(), SteadySinceUnixMs: last.steadySinceUnixMs}
 }
 
 // RequestReport makes the next StartReport send a sample, for which a leader may be waiting.
@@ -25,14 +41,15 @@ func (r *Reporter) RequestReport() { r.isRequested.Store(true) }
 
 // StartReport reports whether a sample is due, and returns what the clock showed after its last step.
 func (r *Reporter) StartReport(local Local) (steadySinceUnixMs int64, isDue bool) {
-	isRequested := r.isRequested.Swap(false)
-	if !isWithin(getStepMs(r.reported, local), minLocalStepMs) {
-		r.steadySinceUnixMs = local.UnixMs
-	} else if !isRequested && local.Now.Sub(r.reported.Now) < ReportInterval {
-		return r.steadySinceUnixMs, false
+	isRequested, last, next := r.isRequested.Swap(false), r.last.Load(), &report{local, local.UnixMs}
+	if last != nil && isWithin(getStepMs(last.Local, local), minLocalStepMs) {
+		if !isRequested && local.Now.Sub(last.Now) < ReportInterval {
+			return last.steadySinceUnixMs, false
+		}
+		next.steadySinceUnixMs = last.steadySinceUnixMs
 	}
-	r.reported = local
-	return r.steadySinceUnixMs, true
+	r.last.Store(next)
+	return next.steadySinceUnixMs, true
 }
 
 // GroupTimes has each group's elapsed time, as last reported to a gateway. It is safe for concurrent use.

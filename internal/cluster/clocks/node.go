@@ -65,16 +65,33 @@ func (n *Node) RecordGatewaySample(sample *wire.GatewayClock, local Local) {
 	n.recordReading(local)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	unixMs, previous := sample.UnixMs, n.gateways[sample.NodeId]
-	if sample.SteadySinceUnixMs != 0 && sample.SteadySinceUnixMs == previous.steadySinceUnixMs {
-		ageMs := local.Now.Sub(previous.receivedAt).Milliseconds()
-		expectedMs, driftMs := previous.unixMs+ageMs, ageMs/driftPeriodMs
-		if unixMs > expectedMs+driftMs+MaxErrorMs && previous.pauseCount == n.pauseCount {
-			n.recordPause(local.Now)
-		}
-		unixMs = max(unixMs, expectedMs-driftMs)
+	unixMs, showsPause := n.compareSample(sample, local.Now)
+	if showsPause {
+		n.recordPause(local.Now)
 	}
 	n.gateways[sample.NodeId] = gatewaySample{unixMs, sample.SteadySinceUnixMs, local.Now, n.pauseCount}
+}
+
+// DetectPause takes the sample of a tenant's request, which may be nil. It records only one that shows a pause, because the
+// allowance for drift rounds to 0 between such frequent samples.
+func (n *Node) DetectPause(sample *wire.GatewayClock, local Local) {
+	n.mutex.Lock()
+	_, showsPause := n.compareSample(sample, local.Now)
+	n.mutex.Unlock()
+	if showsPause {
+		n.RecordGatewaySample(sample, local)
+	}
+}
+
+// compareSample returns the gateway's clock at now. It requires the mutex.
+func (n *Node) compareSample(sample *wire.GatewayClock, now time.Time) (unixMs int64, showsPause bool) {
+	unixMs, previous := sample.GetUnixMs(), n.gateways[sample.GetNodeId()]
+	if sample.GetSteadySinceUnixMs() == 0 || sample.SteadySinceUnixMs != previous.steadySinceUnixMs {
+		return unixMs, false
+	}
+	ageMs := now.Sub(previous.receivedAt).Milliseconds()
+	expectedMs, driftMs := previous.unixMs+ageMs, ageMs/driftPeriodMs
+	return max(unixMs, expectedMs-driftMs), unixMs > expectedMs+driftMs+MaxErrorMs && previous.pauseCount == n.pauseCount
 }
 
 // isSteadySince reports that the gateway has run since its clock showed unixMs, and that the clock has not stepped.

@@ -839,6 +839,7 @@ type ExecuteRequest struct {
 	// As in LookupRequest.
 	OfferedValues [][]byte        `protobuf:"bytes,3,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
 	Witnessed     *CommitPosition `protobuf:"bytes,4,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	GatewayClock  *GatewayClock   `protobuf:"bytes,12,opt,name=gateway_clock,json=gatewayClock,proto3" json:"gateway_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +898,13 @@ func (x *ExecuteRequest) GetOfferedValues() [][]byte {
 func (x *ExecuteRequest) GetWitnessed() *CommitPosition {
 	if x != nil {
 		return x.Witnessed
+	}
+	return nil
+}
+
+func (x *ExecuteRequest) GetGatewayClock() *GatewayClock {
+	if x != nil {
+		return x.GatewayClock
 	}
 	return nil
 }
@@ -1148,12 +1156,13 @@ const file_internal_cluster_wire_command_proto_rawDesc = "" +
 	"Submission\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12+\n" +
-	"\breceipts\x18\x03 \x03(\v2\x0f.certkv.ReceiptR\breceipts\"\xbe\x01\n" +
+	"\breceipts\x18\x03 \x03(\v2\x0f.certkv.ReceiptR\breceipts\"\xf9\x01\n" +
 	"\x0eExecuteRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x124\n" +
 	"\vsubmissions\x18\x02 \x03(\v2\x12.certkv.SubmissionR\vsubmissions\x12%\n" +
 	"\x0eoffered_values\x18\x03 \x03(\fR\rofferedValues\x124\n" +
-	"\twitnessed\x18\x04 \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"f\n" +
+	"\twitnessed\x18\x04 \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x129\n" +
+	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"f\n" +
 	"\x13GetGroupTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x124\n" +
 	"\twitnessed\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xb2\x01\n" +
@@ -1200,6 +1209,7 @@ var file_internal_cluster_wire_command_proto_goTypes = []any{
 	(*Condition)(nil),           // 16: certkv.Condition
 	(*Receipt)(nil),             // 17: certkv.Receipt
 	(*CommitPosition)(nil),      // 18: certkv.CommitPosition
+	(*GatewayClock)(nil),        // 19: certkv.GatewayClock
 }
 var file_internal_cluster_wire_command_proto_depIdxs = []int32{
 	1,  // 0: certkv.Command.identity:type_name -> certkv.CommandIdentity
@@ -1216,13 +1226,14 @@ var file_internal_cluster_wire_command_proto_depIdxs = []int32{
 	17, // 11: certkv.Submission.receipts:type_name -> certkv.Receipt
 	11, // 12: certkv.ExecuteRequest.submissions:type_name -> certkv.Submission
 	18, // 13: certkv.ExecuteRequest.witnessed:type_name -> certkv.CommitPosition
-	18, // 14: certkv.GetGroupTimeRequest.witnessed:type_name -> certkv.CommitPosition
-	15, // 15: certkv.LoggedCommand.receipt_checks:type_name -> certkv.ReceiptCheck
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 14: certkv.ExecuteRequest.gateway_clock:type_name -> certkv.GatewayClock
+	18, // 15: certkv.GetGroupTimeRequest.witnessed:type_name -> certkv.CommitPosition
+	15, // 16: certkv.LoggedCommand.receipt_checks:type_name -> certkv.ReceiptCheck
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_command_proto_init() }

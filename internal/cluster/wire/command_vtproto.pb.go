@@ -338,6 +338,7 @@ func (m *ExecuteRequest) CloneVT() *ExecuteRequest {
 	r := new(ExecuteRequest)
 	r.GroupId = m.GroupId
 	r.Witnessed = m.Witnessed.CloneVT()
+	r.GatewayClock = m.GatewayClock.CloneVT()
 	if rhs := m.Submissions; rhs != nil {
 		tmpContainer := make([]*Submission, len(rhs))
 		for k, v := range rhs {
@@ -904,6 +905,9 @@ func (this *ExecuteRequest) EqualVT(that *ExecuteRequest) bool {
 		}
 	}
 	if !this.Witnessed.EqualVT(that.Witnessed) {
+		return false
+	}
+	if !this.GatewayClock.EqualVT(that.GatewayClock) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1787,6 +1791,16 @@ func (m *ExecuteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GatewayClock != nil {
+		size, err := m.GatewayClock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.Witnessed != nil {
 		size, err := m.Witnessed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2411,6 +2425,10 @@ func (m *ExecuteRequest) SizeVT() (n int) {
 	}
 	if m.Witnessed != nil {
 		l = m.Witnessed.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GatewayClock != nil {
+		l = m.GatewayClock.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4413,6 +4431,42 @@ func (m *ExecuteRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Witnessed = &CommitPosition{}
 			}
 			if err := m.Witnessed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayClock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GatewayClock == nil {
+				m.GatewayClock = &GatewayClock{}
+			}
+			if err := m.GatewayClock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6799,6 +6853,42 @@ func (m *ExecuteRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				m.Witnessed = &CommitPosition{}
 			}
 			if err := m.Witnessed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayClock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GatewayClock == nil {
+				m.GatewayClock = &GatewayClock{}
+			}
+			if err := m.GatewayClock.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

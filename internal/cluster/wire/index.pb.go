@@ -281,7 +281,9 @@ type LookupRequest struct {
 	// For the leader's cache: each is AppendValueID followed by the value.
 	OfferedValues [][]byte `protobuf:"bytes,5,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
 	// The newest CommitResponse.position that the caller has received. A leader without that entry refuses all requests.
-	Witnessed     *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Witnessed *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// From feature level 3 on. It shows a pause of the leader's machine before the answer, and not at the next report.
+	GatewayClock  *GatewayClock `protobuf:"bytes,12,opt,name=gateway_clock,json=gatewayClock,proto3" json:"gateway_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *LookupRequest) GetOfferedValues() [][]byte {
 func (x *LookupRequest) GetWitnessed() *CommitPosition {
 	if x != nil {
 		return x.Witnessed
+	}
+	return nil
+}
+
+func (x *LookupRequest) GetGatewayClock() *GatewayClock {
+	if x != nil {
+		return x.GatewayClock
 	}
 	return nil
 }
@@ -890,6 +899,7 @@ type ListKeysRequest struct {
 	Hash []byte `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`
 	// As in LookupRequest.
 	Witnessed     *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	GatewayClock  *GatewayClock   `protobuf:"bytes,12,opt,name=gateway_clock,json=gatewayClock,proto3" json:"gateway_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +986,13 @@ func (x *ListKeysRequest) GetHash() []byte {
 func (x *ListKeysRequest) GetWitnessed() *CommitPosition {
 	if x != nil {
 		return x.Witnessed
+	}
+	return nil
+}
+
+func (x *ListKeysRequest) GetGatewayClock() *GatewayClock {
+	if x != nil {
+		return x.GatewayClock
 	}
 	return nil
 }
@@ -1986,14 +2003,15 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\tplacement\x18\n" +
 	" \x01(\rR\tplacement\x12,\n" +
 	"\x12earliest_expiry_ms\x18\x0e \x01(\x03R\x10earliestExpiryMs\x12!\n" +
-	"\foutage_count\x18\x0f \x01(\x04R\voutageCount\"\xff\x01\n" +
+	"\foutage_count\x18\x0f \x01(\x04R\voutageCount\"\xba\x02\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x120\n" +
 	"\x14caller_confirms_term\x18\x03 \x01(\bR\x12callerConfirmsTerm\x120\n" +
 	"\x14cached_hash_prefixes\x18\x04 \x03(\aR\x12cachedHashPrefixes\x12%\n" +
 	"\x0eoffered_values\x18\x05 \x03(\fR\rofferedValues\x124\n" +
-	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xcf\x02\n" +
+	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x129\n" +
+	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"\xcf\x02\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\fR\x05heads\x12'\n" +
 	"\x0funowned_indexes\x18\x02 \x03(\rR\x0eunownedIndexes\x12+\n" +
@@ -2035,7 +2053,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12$\n" +
 	"\x0elatest_time_ms\x18- \x01(\x03R\flatestTimeMs\x122\n" +
-	"\bposition\x18< \x01(\v2\x16.certkv.CommitPositionR\bposition\"\xfa\x01\n" +
+	"\bposition\x18< \x01(\v2\x16.certkv.CommitPositionR\bposition\"\xb5\x02\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2045,7 +2063,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x12\n" +
 	"\x04hash\x18\x0e \x01(\fR\x04hash\x124\n" +
-	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xc4\x01\n" +
+	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x129\n" +
+	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"\xc4\x01\n" +
 	"\x10ListKeysResponse\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1d\n" +
 	"\n" +
@@ -2192,21 +2211,23 @@ var file_internal_cluster_wire_index_proto_goTypes = []any{
 }
 var file_internal_cluster_wire_index_proto_depIdxs = []int32{
 	26, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
-	4,  // 1: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
-	0,  // 2: certkv.WriteResult.status:type_name -> certkv.WriteStatus
-	8,  // 3: certkv.CommitResponse.results:type_name -> certkv.WriteResult
-	26, // 4: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
-	26, // 5: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
-	12, // 6: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
-	12, // 7: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
-	12, // 8: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
-	23, // 9: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
-	24, // 10: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 1: certkv.LookupRequest.gateway_clock:type_name -> certkv.GatewayClock
+	4,  // 2: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
+	0,  // 3: certkv.WriteResult.status:type_name -> certkv.WriteStatus
+	8,  // 4: certkv.CommitResponse.results:type_name -> certkv.WriteResult
+	26, // 5: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
+	26, // 6: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
+	7,  // 7: certkv.ListKeysRequest.gateway_clock:type_name -> certkv.GatewayClock
+	12, // 8: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
+	12, // 9: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
+	12, // 10: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
+	23, // 11: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
+	24, // 12: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_proto_init() }

@@ -70,6 +70,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.GroupId = m.GroupId
 	r.CallerConfirmsTerm = m.CallerConfirmsTerm
 	r.Witnessed = m.Witnessed.CloneVT()
+	r.GatewayClock = m.GatewayClock.CloneVT()
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -308,6 +309,7 @@ func (m *ListKeysRequest) CloneVT() *ListKeysRequest {
 	r.ConfirmedTerm = m.ConfirmedTerm
 	r.TimeoutMs = m.TimeoutMs
 	r.Witnessed = m.Witnessed.CloneVT()
+	r.GatewayClock = m.GatewayClock.CloneVT()
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -831,6 +833,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 			return false
 		}
 	}
+	if !this.GatewayClock.EqualVT(that.GatewayClock) {
+		return false
+	}
 	if !this.Witnessed.EqualVT(that.Witnessed) {
 		return false
 	}
@@ -1144,6 +1149,9 @@ func (this *ListKeysRequest) EqualVT(that *ListKeysRequest) bool {
 		return false
 	}
 	if this.TimeoutMs != that.TimeoutMs {
+		return false
+	}
+	if !this.GatewayClock.EqualVT(that.GatewayClock) {
 		return false
 	}
 	if string(this.Hash) != string(that.Hash) {
@@ -1836,6 +1844,16 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.GatewayClock != nil {
+		size, err := m.GatewayClock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if len(m.OfferedValues) > 0 {
 		for iNdEx := len(m.OfferedValues) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OfferedValues[iNdEx])
@@ -2443,6 +2461,16 @@ func (m *ListKeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hash)))
 		i--
 		dAtA[i] = 0x72
+	}
+	if m.GatewayClock != nil {
+		size, err := m.GatewayClock.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
@@ -3485,6 +3513,10 @@ func (m *LookupRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.GatewayClock != nil {
+		l = m.GatewayClock.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Witnessed != nil {
 		l = m.Witnessed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3715,6 +3747,10 @@ func (m *ListKeysRequest) SizeVT() (n int) {
 	}
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
+	}
+	if m.GatewayClock != nil {
+		l = m.GatewayClock.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Hash)
 	if l > 0 {
@@ -4665,6 +4701,42 @@ func (m *LookupRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.OfferedValues = append(m.OfferedValues, make([]byte, postIndex-iNdEx))
 			copy(m.OfferedValues[len(m.OfferedValues)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayClock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GatewayClock == nil {
+				m.GatewayClock = &GatewayClock{}
+			}
+			if err := m.GatewayClock.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
@@ -6305,6 +6377,42 @@ func (m *ListKeysRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayClock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GatewayClock == nil {
+				m.GatewayClock = &GatewayClock{}
+			}
+			if err := m.GatewayClock.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
@@ -9359,6 +9467,42 @@ func (m *LookupRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.OfferedValues = append(m.OfferedValues, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayClock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GatewayClock == nil {
+				m.GatewayClock = &GatewayClock{}
+			}
+			if err := m.GatewayClock.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Witnessed", wireType)
@@ -10990,6 +11134,42 @@ func (m *ListKeysRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayClock", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GatewayClock == nil {
+				m.GatewayClock = &GatewayClock{}
+			}
+			if err := m.GatewayClock.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)

@@ -300,3 +300,16 @@ func TestGatewaysShowAPauseThatNoClockOfTheVotersShows(t *testing.T) {
 	h.advanceWithGateways(clocks.DowntimeDelayMs*time.Millisecond+gatewayReportInterval, 0)
 	require.Nil(t, h.getHead(firstGroup, "key"))
 }
+
+func TestRequestShowsAPauseBeforeItsAnswer(t *testing.T) {
+	const duration = 4 * time.Second
+	h := newHarnessWithGateway(t, time.Second, 0)
+	steadySince := h.runtime.now
+	h.reportGatewayClock(0, 0, steadySince)
+	h.pauseMachine(duration)
+	replica := h.replicas[firstGroup]
+	h.localOffset, replica.clockOffset, replica.minorityClockOffset = -duration, -duration, -duration
+	sample := &wire.GatewayClock{NodeId: firstGatewayID, UnixMs: h.runtime.now.UnixMilli(), SteadySinceUnixMs: steadySince.UnixMilli()}
+	response := call(h, h.service.Lookup, &wire.LookupRequest{GroupId: firstGroup, Keys: [][]byte{makeKey("key")}, GatewayClock: sample})
+	require.Equal(t, []uint32{0}, response.UncertainIndexes)
+}

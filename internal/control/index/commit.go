@@ -18,6 +18,7 @@ func (s *Service) ReportClock(sample *wire.GatewayClock, reply func(*wire.Empty,
 // Execute serves wire.Execute. The response has one result for each submission.
 func (s *Service) Execute(request *wire.ExecuteRequest, reply func(*wire.CommitResponse, error)) {
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
+	s.clocks.DetectPause(request.GatewayClock, s.options.ReadLocalClocks())
 	g, _, err := s.getVerifiedGroup(request.GroupId)
 	if err != nil {
 		reply(nil, err)

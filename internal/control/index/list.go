@@ -22,6 +22,7 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		return
 	}
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
+	s.clocks.DetectPause(request.GatewayClock, s.options.ReadLocalClocks())
 	g, status, err := s.getVerifiedGroup(request.GroupId)
 	var clock clocks.Reading
 	if err == nil {

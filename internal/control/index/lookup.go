@@ -18,6 +18,7 @@ const maxLoopReadCount = 32
 // before it returns.
 func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupResponse, error)) {
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
+	s.clocks.DetectPause(request.GatewayClock, s.options.ReadLocalClocks())
 	g, status, err := s.getTenantGroup(request.GroupId)
 	if err == nil {
 		err = checkKeys(request.Keys...)

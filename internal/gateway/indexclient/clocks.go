@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/bootclock"
@@ -85,6 +86,14 @@ func (c *Client) sampleGroupTime(groupID uint32) {
 			c.RequestWallClockReport()
 		}
 	})
+}
+
+// buildClockSample returns the gateway_clock of a request whose answer can depend on an expiry.
+func (c *Client) buildClockSample() *wire.GatewayClock {
+	if !c.Maps.Get().HasFeatureLevel(release.FeatureLevel3) {
+		return nil
+	}
+	return c.reporter.ExtrapolateReport(c.Identity.NodeID, time.Now())
 }
 
 // RequestWallClockReport makes the next ReportWallClock send a sample, for which a restarted leader may be waiting.

@@ -58,7 +58,7 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 			deadline = item.deadline
 		}
 	}
-	request.Witnessed = c.positions.GetPosition(groupID)
+	request.Witnessed, request.GatewayClock = c.positions.GetPosition(groupID), c.buildClockSample()
 	sentAt := time.Now()
 	done := func(response *wire.CommitResponse, err error) {
 		if err == nil && len(response.Results) != len(request.Submissions) {

@@ -20,7 +20,7 @@ func (c *Client) FindHash(task *eventloop.Task, tenantID uint64, hash body.Hash,
 	start, end := wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID, []byte{0xff})
 	for _, groupID := range groupIDs {
 		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: 1, Hash: hash[:], TimeoutMs: getTimeoutMs(deadline)}
-		request.Witnessed = c.positions.GetPosition(groupID)
+		request.Witnessed, request.GatewayClock = c.positions.GetPosition(groupID), c.buildClockSample()
 		startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.ListKeys, request, deadline, func(response *wire.ListKeysResponse, err error) {
 			c.detectPause(groupID, response.GetElapsedMs(), sentAt)
 			results <- result{response, err}

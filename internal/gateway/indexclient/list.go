@@ -18,7 +18,7 @@ func (c *Client) ConfirmTerm(task *eventloop.Task, groupID uint32, deadline time
 
 // ListKeys sends request to its group's leader.
 func (c *Client) ListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {
-	request.TimeoutMs, request.Witnessed = getTimeoutMs(deadline), c.positions.GetPosition(request.GroupId)
+	request.TimeoutMs, request.Witnessed, request.GatewayClock = getTimeoutMs(deadline), c.positions.GetPosition(request.GroupId), c.buildClockSample()
 	sentAt := time.Now()
 	response, err := callLeader(c.leaders, task, request.GroupId, wire.ListKeys, request, deadline)
 	c.detectPause(request.GroupId, response.GetElapsedMs(), sentAt)

@@ -103,7 +103,7 @@ func (c *Client) startReadRound(lookups []*Lookup) {
 		batch := &lookupBatch{client: c, groupID: groupID, leader: c.Router.GetLeader(groupID), lookups: items, deadline: items[0].deadline, startedAt: now}
 		batch.request.GroupId, batch.request.Keys = groupID, make([][]byte, 0, len(items))
 		batch.request.CachedHashPrefixes, batch.request.OfferedValues = make([]uint32, 0, len(items)), c.offers.takeOffers(groupID)
-		batch.request.Witnessed = c.positions.GetPosition(groupID)
+		batch.request.Witnessed, batch.request.GatewayClock = c.positions.GetPosition(groupID), c.buildClockSample()
 		for _, item := range items {
 			if item.IndexKey != nil {
 				batch.request.Keys = append(batch.request.Keys, item.IndexKey)
@@ -126,7 +126,7 @@ func (c *Client) startReadRound(lookups []*Lookup) {
 func (c *Client) sendWithBarrier(batch *lookupBatch) {
 	c.readBarriers.Inc()
 	request := &wire.LookupRequest{GroupId: batch.groupID, Keys: batch.request.Keys, CachedHashPrefixes: batch.request.CachedHashPrefixes}
-	request.Witnessed = batch.request.Witnessed
+	request.Witnessed, request.GatewayClock = batch.request.Witnessed, batch.request.GatewayClock
 	startLeaderCall(c.leaders, batch.groupID, batch.leader, wire.Lookup, request, batch.deadline, batch.finish)
 }
 

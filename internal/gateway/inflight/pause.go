@@ -55,3 +55,8 @@ func (r *Request) confirmNoPauseAt(local bootclock.Reading) error {
 		r.Task.Sleep(pausePollInterval)
 	}
 }
+
+// HasPausedSince reports whether a pause of this machine has been detected since instant.
+func (r *Request) HasPausedSince(instant time.Time) bool {
+	return r.admitter.Router.Pauses.HasPausedSince(instant, bootclock.Read())
+}

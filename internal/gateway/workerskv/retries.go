@@ -25,31 +25,37 @@ type callTable struct {
 }
 
 type callSlot struct {
-	hash      uint64
-	count     int
-	expiresAt time.Time
+	hash  uint64
+	count int
+	// The last of the attempts started at startedAt, and its answer is forgotten at expiresAt.
+	startedAt, expiresAt time.Time
 }
 
-// hasCall also compares the wall clock, because the monotonic one stands still while the machine is suspended.
-func (s *callSlot) hasCall(hash uint64, now time.Time) bool {
-	return s.hash == hash && now.Before(s.expiresAt) && now.Round(0).Before(s.expiresAt)
+// attemptClock is the part of an attempt's request that a callTable uses.
+type attemptClock interface {
+	HasPausedSince(instant time.Time) bool
 }
 
-func (t *callTable) addCall(hash uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	slot, now := &t.slots[hash%uint64(len(t.slots))], time.Now()
-	if !slot.hasCall(hash, now) {
-		slot.count = 0
-	}
-	*slot = callSlot{hash, slot.count + 1, now.Add(maxRetryDelay)}
+// hasCall forgets a call at a pause of the machine, during which the monotonic clock stands still.
+func (s *callSlot) hasCall(hash uint64, clock attemptClock) bool {
+	return s.hash == hash && time.Now().Before(s.expiresAt) && !clock.HasPausedSince(s.startedAt)
 }
 
-func (t *callTable) takeCall(hash uint64) bool {
+func (t *callTable) addCall(hash uint64, startedAt time.Time, clock attemptClock) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	slot := &t.slots[hash%uint64(len(t.slots))]
-	isFound := slot.count > 0 && slot.hasCall(hash, time.Now())
+	if !slot.hasCall(hash, clock) {
+		slot.count = 0
+	}
+	*slot = callSlot{hash, slot.count + 1, startedAt, time.Now().Add(maxRetryDelay)}
+}
+
+func (t *callTable) takeCall(hash uint64, clock attemptClock) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	slot := &t.slots[hash%uint64(len(t.slots))]
+	isFound := slot.count > 0 && slot.hasCall(hash, clock)
 	if isFound {
 		slot.count--
 	}
@@ -82,7 +88,7 @@ func (r *request) identifyAttempt() writepath.ClientAttempt {
 	switch r.callHash = r.hashCall(); {
 	case retryCount == "0":
 		return writepath.AttemptFirst
-	case answeredCalls.takeCall(r.callHash):
+	case answeredCalls.takeCall(r.callHash, r.operation):
 		return writepath.AttemptRetryAfterAnswer
 	}
 	return writepath.AttemptRetry
@@ -107,6 +113,6 @@ func (r *request) recordFailure(err error) {
 		return
 	}
 	if kind := apierror.Classify(err).Kind; kind == apierror.KindRateLimited || kind == apierror.KindUnavailable {
-		answeredCalls.addCall(r.callHash)
+		answeredCalls.addCall(r.callHash, r.operation.StartedAt, r.operation)
 	}
 }
