@@ -87,13 +87,18 @@ func Run(ctx context.Context, config node.Config, options Options) (err error) {
 	ctx, cancel := base.Incarnations.BindContext(ctx)
 	defer cancel()
 	err = base.RunIfMounted(ctx, options.DataDirectory, func(ctx context.Context) error {
-		queue, err := aio.NewQueue(base.Loop)
-		if err != nil {
-			base.Logger.Warn("every read from the disk takes a thread; check fs.aio-max-nr", "error", err)
-		} else {
+		queue, queueErr := aio.NewQueue(base.Loop)
+		if queueErr == nil {
 			defer queue.Close()
 		}
-		running, err := openProcess(base, options, queue)
+		syncer, syncerErr := aio.NewSyncer()
+		if syncerErr == nil {
+			defer syncer.Close()
+		}
+		if err := cmp.Or(queueErr, syncerErr); err != nil {
+			base.Logger.Warn("every read from the disk or sync takes a thread; check fs.aio-max-nr", "error", err)
+		}
+		running, err := openProcess(base, options, queue, syncer)
 		if err != nil {
 			return err
 		}
@@ -104,8 +109,8 @@ func Run(ctx context.Context, config node.Config, options Options) (err error) {
 	return cmp.Or(err, base.Incarnations.Err())
 }
 
-// openProcess accepts a nil queue.
-func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, error) {
+// openProcess accepts a nil queue and a nil syncer.
+func openProcess(base *node.Base, options Options, queue *aio.Queue, syncer *aio.Syncer) (*process, error) {
 	p := &process{
 		Base: base, options: options, heartbeatSignal: node.NewSignal(), passSignal: node.NewSignal(), restoreSignal: node.NewSignal(),
 		dropSignal: node.NewSignal(), compactionSignal: node.NewSignal(), scrubSignal: node.NewSignal(),
@@ -117,7 +122,10 @@ func openProcess(base *node.Base, options Options, queue *aio.Queue) (*process, 
 		CapacityBytes: options.CapacityBytes, OnCorrupt: p.restoreCorruptCopy, Logger: base.Logger, CPUThrottle: cpuThrottle,
 	}
 	if queue != nil {
-		storeOptions.AsyncReader, storeOptions.AsyncSyncer = queue, queue
+		storeOptions.AsyncReader = queue
+	}
+	if syncer != nil {
+		storeOptions.AsyncSyncer = syncer
 	}
 	var err error
 	if p.store, err = segment.Open(storeOptions); err != nil {

@@ -60,16 +60,21 @@ func TestSyncDataReportsItsResult(t *testing.T) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "records"))
 	require.NoError(t, err)
 	defer file.Close()
-	queue, err := NewQueue(eventlooptest.StartLoop(t))
+	syncer, err := NewSyncer()
 	require.NoError(t, err)
-	result := make(chan error, 1)
+	requireSync := func(descriptor uintptr, isExpected bool) {
+		isStarted, err := syncer.TrySyncData(descriptor)
+		require.Equal(t, isExpected, isStarted)
+		require.True(t, !isStarted || err == nil, "error=%v", err)
+		require.Empty(t, syncer.context.takeCompletions(make([]completion, 1)), "an earlier call returned before its completion")
+	}
 	for range 2 * maxOperationCount {
 		_, err = file.WriteString("record")
 		require.NoError(t, err)
-		require.True(t, queue.StartSyncData(file.Fd(), func(err error) { result <- err }))
-		require.NoError(t, <-result)
+		requireSync(file.Fd(), true)
 	}
-	require.False(t, queue.StartSyncData(^uintptr(0), nil), "invalid descriptor")
-	queue.Close()
-	require.False(t, queue.StartSyncData(file.Fd(), nil), "closed queue")
+	requireSync(^uintptr(0), false)
+	requireSync(file.Fd(), true)
+	syncer.Close()
+	requireSync(file.Fd(), false)
 }

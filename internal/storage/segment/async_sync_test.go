@@ -9,18 +9,19 @@ import (
 )
 
 // syncerFunc implements AsyncSyncer.
-type syncerFunc func(done func(error)) bool
+type syncerFunc func() (bool, error)
 
-func (f syncerFunc) StartSyncData(_ uintptr, done func(error)) bool { return f(done) }
+func (f syncerFunc) TrySyncData(uintptr) (bool, error) { return f() }
 
 func TestPutWaitsForAsyncSyncResult(t *testing.T) {
 	t.Parallel()
 	for _, syncErr := range []error{nil, syscall.EIO} {
 		callbacks, putResult := make(chan func(error)), make(chan error, 1)
 		options, value := makeOptions(vfs.NewMem()), makeBody(1, 100)
-		options.AsyncSyncer = syncerFunc(func(done func(error)) bool {
-			callbacks <- done
-			return true
+		options.AsyncSyncer = syncerFunc(func() (bool, error) {
+			result := make(chan error)
+			callbacks <- func(err error) { result <- err }
+			return true, <-result
 		})
 		store := openStore(t, options)
 		go func() { putResult <- store.Put([]Body{value}) }()
@@ -39,7 +40,7 @@ func TestPutIsDurableWhenAsyncSyncIsRefused(t *testing.T) {
 	t.Parallel()
 	filesystem, bodies := vfs.NewCrashableMem(), makeBodies(0, 3, 100)
 	options := makeOptions(filesystem)
-	options.AsyncSyncer = syncerFunc(func(func(error)) bool { return false })
+	options.AsyncSyncer = syncerFunc(func() (bool, error) { return false, nil })
 	store := openStore(t, options)
 	defer closeStore(t, store)
 	require.NoError(t, store.Put(bodies))

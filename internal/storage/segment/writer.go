@@ -22,10 +22,10 @@ const (
 	maxZeroFillBytes   = 1 << 20
 )
 
-// AsyncSyncer runs fdatasync without blocking a thread. *aio.Queue implements it.
+// AsyncSyncer runs fdatasync without blocking a thread. *aio.Syncer implements it.
 type AsyncSyncer interface {
-	// StartSyncData reports whether done will get the result.
-	StartSyncData(descriptor uintptr, done func(error)) bool
+	// TrySyncData returns the result if it reports isStarted.
+	TrySyncData(descriptor uintptr) (isStarted bool, err error)
 }
 
 // segmentWriter appends to a segment, or seals a recovered one. Store.writerMutex guards the active one.
@@ -189,9 +189,11 @@ func (a *segmentWriter) fillZeros(segmentBytes int64) {
 // syncRecords is file.SyncData. With an AsyncSyncer it blocks no thread, so the runtime's monitor thread
 // neither polls meanwhile nor hands the processor to another thread.
 func (s *Store) syncRecords(file vfs.File) error {
-	result := make(chan error, 1)
-	if syncer := s.options.AsyncSyncer; syncer != nil && syncer.StartSyncData(file.Fd(), func(err error) { result <- err }) {
-		return <-result
+	if syncer := s.options.AsyncSyncer; syncer != nil {
+		isStarted, err := syncer.TrySyncData(file.Fd())
+		if isStarted {
+			return err
+		}
 	}
 	return file.SyncData()
 }
