@@ -34,6 +34,11 @@ func (a *Attachments) addBody(data, pooled []byte) {
 	a.Bodies, a.pooled = append(a.Bodies, data), append(a.pooled, pooled)
 }
 
+// isExclusive reports whether each body has a buffer of its own, and so is not in the cache.
+func (a *Attachments) isExclusive() bool {
+	return !slices.ContainsFunc(a.pooled, func(pooled []byte) bool { return pooled == nil })
+}
+
 // Release recycles the buffers.
 func (a *Attachments) Release() {
 	buffer.PutAll(a.pooled)

@@ -211,7 +211,7 @@ func (p *process) admitRequest(call *rpc.Incoming) error {
 
 // makeReply finishes the request once attachments are written.
 func (p *process) makeReply(attachments Attachments) rpc.Attachments {
-	return rpc.Attachments{Parts: attachments.Bodies, Release: func() {
+	return rpc.Attachments{Parts: attachments.Bodies, IsExclusive: attachments.isExclusive(), Release: func() {
 		attachments.Release()
 		p.finishRequest()
 	}}

@@ -69,7 +69,7 @@ func (m rawMessage) MarshalToSizedBufferVT(destination []byte) (int, error) {
 
 func (s *secureSocket) writeGreeting(frame header, greeting []byte) error {
 	frame.messageSize = len(greeting)
-	_, err := s.raw.Write(s.sending.AppendRecords(nil, append(frame.appendTo(nil), greeting...)))
+	_, err := s.raw.Write(s.sending.AppendRecords(nil, append(frame.appendTo(nil), greeting...), false))
 	return err
 }
 

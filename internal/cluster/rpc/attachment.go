@@ -5,6 +5,8 @@ import "io"
 // Attachments is the content of the attachment of a frame that is sent.
 type Attachments struct {
 	Parts [][]byte
+	// IsExclusive is set if nobody else reads Parts before Release. They are then encrypted without a copy.
+	IsExclusive bool
 	// Release, if set, is called once Parts are no longer needed, also after a failure.
 	Release func()
 }

@@ -23,8 +23,9 @@ type writeFunc = func(*socket.DuplexConn, []byte) (int, error)
 
 // insertion is an attachment that belongs at offset in frameBatch.encoded.
 type insertion struct {
-	offset int
-	data   []byte
+	offset      int
+	data        []byte
+	isExclusive bool
 }
 
 // batchPosition is a boundary between frames, as indexes of frameBatch.encoded and frameBatch.insertions.
@@ -52,10 +53,10 @@ func (b *frameBatch) getEnd() batchPosition { return batchPosition{len(b.encoded
 func (b *frameBatch) encryptTo(secure *secureSocket, flush writeFunc, onExpired func(callID uint32)) (ok bool) {
 	ok = true
 	freeBytes, position := maxUnflushedBytes, batchPosition{}
-	write := func(data []byte) {
+	write := func(data []byte, isExclusive bool) {
 		for ok && len(data) > 0 {
 			count := min(len(data), freeBytes)
-			secure.bufferOutput(data[:count])
+			secure.bufferOutput(data[:count], isExclusive)
 			if data, freeBytes = data[count:], freeBytes-count; freeBytes == 0 {
 				freeBytes, ok = maxUnflushedBytes, secure.raw.flushOutput(flush)
 			}
@@ -63,11 +64,11 @@ func (b *frameBatch) encryptTo(secure *secureSocket, flush writeFunc, onExpired 
 	}
 	writeUntil := func(end batchPosition) {
 		for _, attachment := range b.insertions[position.insertionIndex:end.insertionIndex] {
-			write(b.encoded[position.offset:attachment.offset])
-			write(attachment.data)
+			write(b.encoded[position.offset:attachment.offset], false)
+			write(attachment.data, attachment.isExclusive)
 			position.offset = attachment.offset
 		}
-		write(b.encoded[position.offset:end.offset])
+		write(b.encoded[position.offset:end.offset], false)
 		position = end
 	}
 	for _, frame := range b.expiring {
@@ -178,7 +179,7 @@ func (q *sendQueue) pushExpiring(callID uint32, kind uint8, message Encodable, a
 		if len(attachment) <= maxCopiedAttachment {
 			encoded = append(encoded, attachment...)
 		} else {
-			batch.insertions = append(batch.insertions, insertion{offset: len(encoded), data: attachment})
+			batch.insertions = append(batch.insertions, insertion{len(encoded), attachment, attachments.IsExclusive})
 		}
 	}
 	if attachments.Release != nil {

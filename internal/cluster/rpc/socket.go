@@ -107,9 +107,9 @@ func (s *secureSocket) peekRecord() ([]byte, error) {
 }
 
 // bufferOutput encrypts data into the output buffer, and so never blocks.
-func (s *secureSocket) bufferOutput(data []byte) {
+func (s *secureSocket) bufferOutput(data []byte, isExclusive bool) {
 	s.raw.output.acquireBuffer()
-	s.raw.output.data = s.sending.AppendRecords(s.raw.output.data, data)
+	s.raw.output.data = s.sending.AppendRecords(s.raw.output.data, data, isExclusive)
 }
 
 // abort closes the socket without the TLS alert, whose write could block.

@@ -46,16 +46,26 @@ func (c *Cipher) getNextNonce() []byte {
 	return c.nonce[:]
 }
 
-// AppendRecords appends the records that contain data to output.
-func (c *Cipher) AppendRecords(output, data []byte) []byte {
-	for plaintext := range slices.Chunk(data, MaxPlaintextSize) {
-		payloadSize := len(plaintext) + 1 + tagSize
+// AppendRecords appends the records that contain data to output. A record's content type follows its plaintext. With
+// isExclusive, that is written into data for a moment, which saves a copy.
+func (c *Cipher) AppendRecords(output, data []byte, isExclusive bool) []byte {
+	for len(data) > 0 {
+		size := min(len(data), MaxPlaintextSize)
+		payloadSize := size + 1 + tagSize
 		output = append(slices.Grow(output, HeaderSize+payloadSize), contentApplicationData)
 		output = binary.BigEndian.AppendUint16(output, tls.VersionTLS12)
 		output = binary.BigEndian.AppendUint16(output, uint16(payloadSize))
-		start := len(output)
-		output = append(append(output, plaintext...), contentApplicationData)
-		output = c.aead.Seal(output[:start], c.getNextNonce(), output[start:], output[start-HeaderSize:start])
+		header, content := output[len(output)-HeaderSize:], data
+		if !isExclusive || size == len(data) {
+			content = append(append(output[len(output):], data[:size]...), 0)
+		}
+		replaced := content[size]
+		content[size] = contentApplicationData
+		output = c.aead.Seal(output, c.getNextNonce(), content[:size+1], header)
+		if isExclusive && size < len(data) {
+			data[size] = replaced
+		}
+		data = data[size:]
 	}
 	return output
 }

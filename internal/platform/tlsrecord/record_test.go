@@ -68,7 +68,7 @@ func TestRecordsAreThoseOfTheLibrary(t *testing.T) {
 		}
 		require.True(t, bytes.Equal(data, received), "is_client=%t", isClient)
 
-		go func() { _, _ = connection.Write(session.Sending.AppendRecords(nil, data)) }()
+		go func() { _, _ = connection.Write(session.Sending.AppendRecords(nil, data, isClient)) }()
 		clear(received)
 		_, err := io.ReadFull(peer, received)
 		require.NoError(t, err)
@@ -102,7 +102,7 @@ func TestChangedRepeatedAndSkippedRecordsAreRefused(t *testing.T) {
 	require.NoError(t, openAt(0, first))
 	require.Error(t, openAt(1, first))
 	require.Error(t, openAt(0, second))
-	require.Error(t, openAt(0, session.Sending.AppendRecords(nil, []byte("reflected"))))
+	require.Error(t, openAt(0, session.Sending.AppendRecords(nil, []byte("reflected"), false)))
 	for index := range first {
 		changed := bytes.Clone(first)
 		changed[index] ^= 1
