@@ -21,8 +21,6 @@ import (
 const (
 	// commitSyncInterval bounds the positions that a power loss erases. No write waits for a sync.
 	commitSyncInterval = 200 * time.Millisecond
-	// commitSaveTimeout bounds the requests that wait for a stalled disk.
-	commitSaveTimeout  = time.Second
 	commitOpenInterval = 2 * time.Second
 
 	problemCommitsUnreadable = "commits_unreadable"
@@ -47,8 +45,6 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 		if err := witness.CheckSender(p.Maps.Get(), call.Peer.NodeID, request); err != nil {
 			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, commitSaveTimeout)
-		defer cancel()
 		defer syncSignal.Notify()
 		response, err := witness.SavePositions(ctx, file, request)
 		p.store.RecordWriteResult(commitfile.Name, err)

@@ -241,6 +241,7 @@ func (q *sendQueue) writeWithoutBlocking() {
 
 // writeUntilEmpty continues with the current batch. After a failure, the reader ends the connection.
 func (q *sendQueue) writeUntilEmpty() {
+	growStack()
 	for hasBatch := true; hasBatch; hasBatch = q.takeBatch() {
 		flush := (*socket.DuplexConn).Write
 		if q.needsWindow() {

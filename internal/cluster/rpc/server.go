@@ -242,6 +242,7 @@ func (c *serverConnection) startRequest(ctx context.Context, callID uint32, meth
 		return err
 	}
 	c.server.running.Go(func() {
+		growStack()
 		call := Incoming{Peer: &c.peer}
 		response, err := serve(ctx, &call)
 		c.sendReply(callID, response, err, call.Reply)

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,9 @@ import (
 
 // Name is the name of the file in the data directory.
 const Name = "COMMITS"
+
+// lockTimeout bounds the requests that wait for a stalled disk.
+const lockTimeout = time.Second
 
 // A record has the group id (4 bytes), the position's term, index and history start epoch (8 each), and their CRC-32.
 const (
@@ -68,7 +72,7 @@ func (f *File) GetPositions() map[uint32]*wire.CommitPosition { return *f.positi
 // It saves nothing, and returns the stored position, if that has another term and is not verified: a leader that
 // lacks it would erase the evidence of its own rollback.
 func (f *File) SavePosition(ctx context.Context, groupID uint32, position, verified *wire.CommitPosition) (unverified *wire.CommitPosition, err error) {
-	if err := f.writeLock.Acquire(ctx, 1); err != nil {
+	if err := f.acquireWriteLock(ctx); err != nil {
 		return nil, err
 	}
 	defer f.writeLock.Release(1)
@@ -80,6 +84,16 @@ func (f *File) SavePosition(ctx context.Context, groupID uint32, position, verif
 		return nil, nil
 	}
 	return nil, f.writePosition(groupID, position)
+}
+
+// acquireWriteLock sets a timer only if it has to wait, because that can wake a thread.
+func (f *File) acquireWriteLock(ctx context.Context) error {
+	if f.writeLock.TryAcquire(1) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	return f.writeLock.Acquire(ctx, 1)
 }
 
 func (f *File) writePosition(groupID uint32, position *wire.CommitPosition) error {
