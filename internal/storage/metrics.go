@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/storage/segment"
 )
 
 // registerMetrics exposes counters that the node keeps anyway, so that requests do no work for Prometheus.
@@ -56,6 +58,10 @@ func (p *process) registerMetrics() {
 		label := strings.ToLower(strings.TrimPrefix(wire.StoreStatus(status).String(), "STORE_STATUS_"))
 		register("store_results_total", "Uploads and reverifications by result.", prometheus.Labels{"status": label},
 			func() float64 { return float64(service.storeCounts[status].Load()) })
+	}
+	for sizeClass, maxSize := range segment.SizeClasses {
+		register("body_bytes_by_size", "Size of the stored copies of up to max_bytes that are in no smaller class.",
+			prometheus.Labels{"max_bytes": strconv.Itoa(int(maxSize))}, func() float64 { return float64(p.stats.Load().BodyBytesByClass[sizeClass]) })
 	}
 	register("background_share", "Fraction of their configured rates at which repair, compaction and scrubbing run.", nil,
 		func() float64 { return p.budget.ObserveShare(time.Now()) })

@@ -59,8 +59,7 @@ type process struct {
 	readWatchdog  readWatchdog
 	unregistered  unregisteredWriters
 	budget        *budget.Budget
-	// filesCheckedAt is the start of the last check of the data files. That finds every removal, but of over 4,096 large
-	// files, it may leave a truncation to a later check.
+	// filesCheckedAt is the start of the last check of the data files.
 	filesCheckedAt atomic.Pointer[time.Time]
 
 	// requestGate is held exclusively while the node does not serve. A request shares it until its response is written.

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,7 +44,7 @@ func readRecord(t *testing.T, source io.Reader) []byte {
 	require.NoError(t, err)
 	size, err := ParseRecordSize(record)
 	require.NoError(t, err)
-	record = append(record, make([]byte, size-HeaderSize)...)
+	record = slices.Concat(record, make([]byte, size-HeaderSize))
 	_, err = io.ReadFull(source, record[HeaderSize:])
 	require.NoError(t, err)
 	return record

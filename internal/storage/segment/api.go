@@ -59,6 +59,9 @@ type Options struct {
 	CPUThrottle *pace.Throttle
 }
 
+// SizeClasses has the size of the largest body of each class of Stats.BodyBytesByClass.
+var SizeClasses = [...]uint32{8 << 10, 64 << 10, 256 << 10, 512 << 10, 1 << 20, 4 << 20, body.MaxSize}
+
 // Stats describes a Store at one moment.
 type Stats struct {
 	BodyCount     int64
@@ -71,6 +74,8 @@ type Stats struct {
 	CommitCount      int64 // fsyncs of segments since Open
 	CorruptCount     int64 // copies found corrupt or unreadable since Open
 	Failure          error // wraps ErrFailed when the disk is out of service
+	// BodyBytesByClass divides BodyBytes by SizeClasses.
+	BodyBytesByClass [len(SizeClasses)]int64
 }
 
 // ScrubResult is the outcome of verifying one copy.

@@ -3,10 +3,12 @@ package segment
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -182,30 +184,69 @@ func BenchmarkRepairReads(b *testing.B) {
 	}
 }
 
-// BenchmarkCheckFiles checks 200,000 large files, which are sparse, in a directory that is idle or keeps changing.
-func BenchmarkCheckFiles(b *testing.B) {
-	const fileCount, size = 200_000, 2 << 20
-	store := openStore(b, Options{Directory: b.TempDir()})
-	defer closeStore(b, store)
-	for fileID := range uint32(fileCount) {
-		stored := entry{makeNumberedHash(int(fileID)), location{fileID + 1, largeOffset, size}}
-		path := store.getPath(formatLargeName(stored))
-		requireNoError(b, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, getLargeFileSize(size))))
-		store.largeCopies[stored.fileID] = stored
+// createFullDirectory writes the footers of 10 million bodies in 14,000 segments, and 200,000 large files, all sparse.
+func createFullDirectory(b *testing.B) (_ Options, bodyCount int64) {
+	const segmentCount, recordCount, recordSize, largeCount, largeSize = 14_000, 700, 90_000, 200_000, 2 << 20
+	options := Options{FS: vfs.Default, Directory: b.TempDir()}
+	store := openStore(b, options)
+	closeStore(b, store)
+	createSparseFile := func(name string, size int64, suffix []byte) {
+		file, err := vfs.Default.Create(store.getPath(name), writeCategory)
+		requireNoError(b, err)
+		_, err = file.WriteAt(suffix, size)
+		requireNoError(b, errors.Join(err, unix.Ftruncate(int(file.Fd()), size+int64(len(suffix))), file.Close()))
 	}
-	for _, test := range []struct {
-		name         string
-		maxStatCount int
-		age          time.Duration
-	}{{"every file", fileCount, 0}, {"changing", maxCheckedLargeFiles, -time.Second}, {"idle", maxCheckedLargeFiles, time.Hour}} {
-		b.Run(test.name, func(b *testing.B) {
-			store.largeChecks.maxStatCount = test.maxStatCount
-			modTime := time.Now().Add(-test.age)
-			requireNoError(b, os.Chtimes(store.options.Directory, modTime, modTime))
-			store.CheckFiles()
+	for fileID := uint32(1); fileID <= segmentCount+largeCount; fileID++ {
+		if fileID > segmentCount {
+			bodyCount++
+			stored := entry{makeNumberedHash(int(bodyCount)), location{fileID, largeOffset, largeSize}}
+			createSparseFile(formatLargeName(stored), getLargeFileSize(largeSize), nil)
+			continue
+		}
+		var footer footerBuilder
+		for range recordCount {
+			bodyCount++
+			footer.addEntry(entry{makeNumberedHash(int(bodyCount)), location{fileID, uint32(max(footer.recordsEnd, identitySize)), recordSize}})
+		}
+		createSparseFile(formatSegmentName(fileID), footer.recordsEnd, footer.encodeFooter(store.identity.withFileID(fileID)))
+	}
+	return options, bodyCount
+}
+
+// BenchmarkFullNode measures a start whose footers are not cached, and the periodic work of an idle node. Run it with -benchtime 3x.
+func BenchmarkFullNode(b *testing.B) {
+	options, bodyCount := createFullDirectory(b)
+	runMeasured := func(name string, prepare, run func()) {
+		b.Run(name, func(b *testing.B) {
+			var cpuTime time.Duration
 			for b.Loop() {
-				store.CheckFiles()
+				b.StopTimer()
+				prepare()
+				start := getCPUTime(b)
+				b.StartTimer()
+				run()
+				cpuTime += getCPUTime(b) - start
 			}
+			b.ReportMetric(cpuTime.Seconds()*1000/float64(b.N), "cpu-ms/op")
 		})
+	}
+	store := openStore(b, options)
+	runMeasured("Open", func() {
+		fileIDs := slices.Collect(maps.Keys(store.segments))
+		closeStore(b, store)
+		for _, fileID := range fileIDs {
+			file, err := vfs.Default.Open(store.getPath(formatSegmentName(fileID)))
+			requireNoError(b, err)
+			requireNoError(b, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+			fileutil.DropCachedPages(file)
+			requireNoError(b, file.Close())
+		}
+	}, func() { store = openStore(b, options) })
+	defer closeStore(b, store)
+	runMeasured("FirstCheckFiles", store.fileSelection.close, func() { store.CheckFiles() })
+	runMeasured("CheckFiles", func() { store.CheckFiles() }, func() { store.CheckFiles() })
+	runMeasured("Stats", func() {}, func() { store.Stats() })
+	if stats := store.Stats(); stats.BodyCount != bodyCount {
+		b.Fatalf("stats are %+v, expected %d bodies", stats, bodyCount)
 	}
 }

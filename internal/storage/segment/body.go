@@ -26,6 +26,8 @@ type Body struct {
 	checksum    uint32
 	hasChecksum bool
 	tree        body.Tree
+	// isPlacedByHash is set if StorageID is known to equal the hash.
+	isPlacedByHash bool
 }
 
 // ReceiveBody reads size bytes from source, and computes their hash, tree and checksum in the same pass. The caller
@@ -56,7 +58,7 @@ func (s *Store) ReceiveBody(source io.Reader, size int, expected body.StorageID)
 	if err == nil {
 		var hash body.Hash
 		hash, value.tree = hasher.Finish()
-		err = expected.VerifyHash(hash, totalSize)
+		value.isPlacedByHash, err = body.StorageID(hash) == expected, expected.VerifyHash(hash, totalSize)
 	}
 	if err != nil {
 		value.Release()

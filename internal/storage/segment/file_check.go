@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"slices"
 	"syscall"
 )
 
@@ -70,27 +68,29 @@ func (s *Store) checkSegment(fileID uint32) bool {
 	return false
 }
 
-// CheckFiles finds the data files that were removed, replaced or truncated, and returns the number of files. Of very many
-// large files, one call finds every removal, but only some of the other changes. The copies that those files have lost stop
-// counting, and are reported to OnCorrupt. It also replaces a reserve file that compaction has released.
+// CheckFiles finds the data files that were removed, replaced or truncated, and returns the number of files. The copies
+// that those files have lost stop counting, and are reported to OnCorrupt. It also replaces a reserve file that
+// compaction has released.
 func (s *Store) CheckFiles() (fileCount int) {
 	s.allocateReserveIfIdle()
 	s.mutex.RLock()
-	fileIDs, largeCount := slices.Collect(maps.Keys(s.segments)), len(s.largeCopies)
+	fileCount = len(s.segments) + len(s.largeCopies)
 	s.mutex.RUnlock()
 	changedSizes := map[uint32]int64{} // by file id
-	for _, fileID := range fileIDs {
-		if !s.checkSegment(fileID) {
+	for _, fileID := range s.selectFilesToCheck(fileCount) {
+		s.mutex.RLock()
+		stored, isLarge := s.largeCopies[fileID]
+		s.mutex.RUnlock()
+		if isLarge {
+			s.checkExtent(stored, s.getFileSize(formatLargeName(stored)))
+		} else if !s.checkSegment(fileID) {
 			changedSizes[fileID] = s.getFileSize(formatSegmentName(fileID))
 		}
 	}
 	if len(changedSizes) > 0 {
 		s.checkSegmentCopies(changedSizes)
 	}
-	for _, stored := range s.selectLargeCopiesToCheck(largeCount) {
-		s.checkExtent(stored, s.getFileSize(formatLargeName(stored)))
-	}
-	return len(fileIDs) + largeCount
+	return fileCount
 }
 
 // checkSegmentCopies takes one chunk of the index at a time, because every segment may have changed.

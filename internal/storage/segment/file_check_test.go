@@ -1,11 +1,12 @@
 package segment
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -102,10 +103,10 @@ func TestOnlyIntactCopiesCountAfterChangeOfDataFiles(t *testing.T) {
 	}
 }
 
-// countingFS counts the stat calls for large files, and the listings.
+// countingFS counts the stat calls for large files.
 type countingFS struct {
 	vfs.FS
-	statCount, listCount int
+	statCount int
 }
 
 func (f *countingFS) Stat(name string) (vfs.FileInfo, error) {
@@ -115,39 +116,75 @@ func (f *countingFS) Stat(name string) (vfs.FileInfo, error) {
 	return f.FS.Stat(name)
 }
 
-func (f *countingFS) List(directory string) ([]string, error) {
-	f.listCount++
-	return f.FS.List(directory)
-}
+const testUnwatchedCount, testWatchedCount = 4, 20
 
-func TestCheckOfManyLargeFilesIsBoundedAndFindsEveryChange(t *testing.T) {
-	t.Parallel()
-	const limit, fileCount = 4, 20
+// openWatchedStore returns a store that has more files than one check takes, and has checked all of them.
+func openWatchedStore(t *testing.T) (*Store, *countingFS, []Body) {
 	filesystem := &countingFS{FS: vfs.Default}
-	options, bodies := makeOptions(filesystem), makeBodies(0, fileCount, testLargeBodyBytes)
+	options, bodies := makeOptions(filesystem), makeBodies(0, testWatchedCount, testLargeBodyBytes)
 	options.Directory = t.TempDir()
 	store := openStore(t, options)
-	defer closeStore(t, store)
-	store.largeChecks.maxStatCount = limit
+	t.Cleanup(func() { closeStore(t, store) })
+	store.fileSelection.maxUnwatchedCount = testUnwatchedCount
 	require.NoError(t, store.Put(bodies))
+	filesystem.statCount = 0
 	store.CheckFiles()
-	lastHour := time.Now().Add(-time.Hour)
-	require.NoError(t, os.Chtimes(options.Directory, lastHour, lastHour))
-	filesystem.statCount, filesystem.listCount = 0, 0
+	require.Equal(t, testWatchedCount, filesystem.statCount, "a file may have changed before the start")
+	store.CheckFiles()
+	return store, filesystem, bodies
+}
+
+func TestCheckOfManyFilesIsBoundedAndFindsEveryChange(t *testing.T) {
+	t.Parallel()
+	store, filesystem, bodies := openWatchedStore(t)
+	filesystem.statCount = 0
 	for range 3 {
 		store.CheckFiles()
 	}
-	require.Equal(t, []int{3 * limit, 1}, []int{filesystem.statCount, filesystem.listCount})
+	require.Equal(t, 3*testUnwatchedCount/cycleStepDivisor, filesystem.statCount)
 
+	bodies = append(bodies, makeBody(99, 200))
+	require.NoError(t, store.Put(bodies[testWatchedCount:]))
+	store.CheckFiles()
+	require.Equal(t, len(bodies), countCopies(store, bodies))
 	for index, value := range bodies {
-		change := []string{"removed", "truncated"}[index%2]
 		path, _, _ := locateBody(t, store, value)
-		require.NoError(t, dataFileChanges[change](path))
+		require.NoError(t, dataFileChanges[[]string{"truncated", "removed"}[index%2]](path))
+	}
+	store.Stats()
+	store.CheckFiles()
+	require.Zero(t, countCopies(store, bodies))
+}
+
+func TestCheckOfManyFilesFindsChangesAfterLostEvents(t *testing.T) {
+	t.Parallel()
+	store, _, bodies := openWatchedStore(t)
+	setting, err := os.ReadFile("/proc/sys/fs/inotify/max_queued_events")
+	require.NoError(t, err)
+	maxEventCount, err := strconv.Atoi(strings.TrimSpace(string(setting)))
+	require.NoError(t, err)
+	names := []string{store.getPath("first"), store.getPath("second")}
+	require.NoError(t, os.WriteFile(names[0], nil, 0o600))
+	for index := range maxEventCount/2 + 1 {
+		require.NoError(t, os.Rename(names[index%2], names[1-index%2]))
+	}
+	for _, value := range bodies {
+		path, _, _ := locateBody(t, store, value)
+		require.NoError(t, dataFileChanges["truncated"](path))
 	}
 	store.CheckFiles()
-	removed, _ := splitBodies(bodies, 2)
-	require.Zero(t, countCopies(store, removed), "one check finds every removal")
-	for range fileCount / limit {
+	require.Zero(t, countCopies(store, bodies))
+}
+
+func TestCycleOfChecksFindsChangesThroughHardLinks(t *testing.T) {
+	t.Parallel()
+	store, _, bodies := openWatchedStore(t)
+	for _, value := range bodies {
+		path, _, _ := locateBody(t, store, value)
+		link := filepath.Join(t.TempDir(), "link")
+		require.NoError(t, errors.Join(os.Link(path, link), dataFileChanges["truncated"](link)))
+	}
+	for range testWatchedCount * cycleStepDivisor / testUnwatchedCount {
 		store.CheckFiles()
 	}
 	require.Zero(t, countCopies(store, bodies))

@@ -69,7 +69,7 @@ func (s *Store) enablePrefixesFor(records []record) error {
 }
 
 func (r record) hasChosenPrefix() bool {
-	return len(r.Data) <= body.MaxChosenSize && body.ComputeStorageID(r.Data) != r.StorageID
+	return !r.isPlacedByHash && len(r.Data) <= body.MaxChosenSize && body.ComputeStorageID(r.Data) != r.StorageID
 }
 
 // verifyDataFiles fails if a data file has a foreign identity, or if none has an intact one and some are unreadable.

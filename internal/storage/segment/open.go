@@ -36,7 +36,7 @@ func Open(options Options) (*Store, error) {
 		index:       newIndex(),
 		segments:    make(map[uint32]*segmentUsage),
 		fixedFiles:  make(map[string]inode),
-		largeCopies: make(map[uint32]entry), largeChecks: largeFileChecks{maxStatCount: maxCheckedLargeFiles},
+		largeCopies: make(map[uint32]entry), fileSelection: fileSelection{maxUnwatchedCount: maxUnwatchedFileCount},
 		unreadable: make(map[body.StorageID]bool),
 	}
 	s.markers.fileIDs = make(map[uint32]bool)

@@ -65,8 +65,9 @@ func (s *Store) releaseSpace(byteCount int64) {
 	s.space.inflightBytes -= byteCount
 }
 
-// Stats returns the current counters. It costs three system calls and a pass over the segments.
+// Stats returns the current counters. It costs four system calls and a pass over the segments.
 func (s *Store) Stats() Stats {
+	s.fileSelection.collectChanges()
 	stats, _ := s.getStatsAndPlan()
 	return stats
 }

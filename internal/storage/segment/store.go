@@ -51,7 +51,7 @@ type Store struct {
 	writes        writeMonitor
 	reads         readMonitor
 
-	largeChecks     largeFileChecks
+	fileSelection   fileSelection
 	waveMutex       sync.Mutex // held by ReadBatch while it has reads in progress
 	compactionMutex sync.Mutex
 	hasReserve      bool         // guarded by compactionMutex
@@ -175,6 +175,8 @@ func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bo
 func (s *Store) accountCopyLocked(stored location, sign int64) {
 	s.counters.BodyCount += sign
 	s.counters.BodyBytes += sign * int64(stored.size)
+	sizeClass, _ := slices.BinarySearch(SizeClasses[:], stored.size)
+	s.counters.BodyBytesByClass[sizeClass] += sign * int64(stored.size)
 	if stored.isLarge() {
 		s.counters.DiskBytes += sign * getLargeFileSize(int(stored.size))
 		return
@@ -291,6 +293,7 @@ func (s *Store) Close() error {
 	s.closed = true
 	s.index.releaseMemory()
 	s.mutex.Unlock()
+	s.fileSelection.close()
 	s.files.closeFiles()
 	s.largeFiles.closeFiles()
 	return errors.Join(err, s.directoryLock.Close())

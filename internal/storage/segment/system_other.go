@@ -15,3 +15,11 @@ func prepareAsyncReads(vfs.File) bool { return false }
 func punchHole(vfs.File, int64, int64) error { return errors.ErrUnsupported }
 
 func adviseHugePages([]byte, bool) {}
+
+type directoryWatch struct{}
+
+func watchDirectory(string) (*directoryWatch, error) { return nil, errors.ErrUnsupported }
+
+func (*directoryWatch) readChanges(func(name []byte)) bool { return false }
+
+func (*directoryWatch) close() {}
