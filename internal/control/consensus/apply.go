@@ -144,9 +144,7 @@ func (r *Replica) commitEntries(entries []protocol.Committed) ([]notification, e
 	}
 	commitBatch := func() error { return batch.Commit(pebble.NoSync) }
 	if proposalCount > 0 {
-		r.machineStore.readGate.BeginWait()
 		err = r.options.Machine.Commit(commitBatch)
-		r.machineStore.readGate.EndWait()
 	} else {
 		err = commitBatch()
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
-	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // The host's keys in a store. A store without them is empty.
@@ -33,7 +32,6 @@ type Store struct {
 	id              uint64
 	path            string
 	cache           *blockCache // nil outside a host
-	readGate        *eventloop.WaitGate
 	options         *pebble.Options
 	tables          checksummedFS
 	compactions     compactionThrottle
@@ -89,7 +87,6 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 	path := h.directory.getStorePath(groupID, storeID)
 	logger := h.options.Logger.With("store", path)
 	store := &Store{id: storeID, path: path, cache: h.blockCache, tables: checksummedFS{FS: h.options.FS}}
-	store.readGate = h.GetReadGate(groupID)
 	store.referenceCount.Store(1)
 	store.onClose = func(err error) {
 		if store.isDamaged.Load() {
@@ -106,7 +103,7 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 			logger.Error("store is corrupt", "file", path, "error", errors.Join(err, h.directory.markFailedRead(groupID, storeID)).Error())
 		}
 	}
-	monitor := &tableReadMonitor{FS: &store.tables, reportDamage: reportDamage, gate: store.readGate}
+	monitor := &tableReadMonitor{FS: &store.tables, reportDamage: reportDamage, gate: h.GetReadGate(groupID)}
 	options := makePebbleOptions(monitor, logger, h.options.MemTableBytes)
 	options.ErrorIfExists, options.ErrorIfNotExists = isNew, !isNew
 	h.blockCache.install(options)

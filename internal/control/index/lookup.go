@@ -2,6 +2,7 @@ package index
 
 import (
 	"slices"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -41,6 +42,7 @@ func (s *Service) Lookup(request *wire.LookupRequest, reply func(*wire.LookupRes
 	s.metrics.lookups.Add(float64(len(request.Keys)))
 	g.load.recordReads(request.Keys)
 	g.sample.addKeys(request.Keys)
+	l.response.RoundIntervalMs = s.grant.countRound(s.options.Runtime.Now())
 	l.response.Heads = make([][]byte, len(request.Keys))
 	if request.CallerConfirmsTerm && len(status.Membership.Outgoing) == 0 {
 		l.response.Term, l.response.Voters = status.Term, status.Membership.Voters
@@ -73,6 +75,7 @@ type lookup struct {
 	reply    func(*wire.LookupResponse, error)
 	response wire.LookupResponse
 	clock    clocks.Reading
+	missedAt time.Time // when the head cache lacked a key
 	// hasDueKey reports a head that has expired by clock.NowMs, but not by its state's group time.
 	hasDueKey bool
 }
@@ -106,29 +109,43 @@ func (l *lookup) readCache(err error) {
 	l.readDatabase(missingIndexes)
 }
 
+// readDatabase waits for a commit in progress only if that may change one of the keys, and then on a worker.
 func (l *lookup) readDatabase(indexes []int) {
 	service, machine := l.group.service, l.group.machine
 	service.metrics.lookupMisses.Add(float64(len(indexes)))
-	startedAt := service.options.Runtime.Now()
+	l.missedAt = service.options.Runtime.Now()
+	submit := func(run func()) { service.lookupWorkers.submit(job{run: run, fail: l.fail}) }
 	load := func() {
-		read, err := machine.LoadHeads(l.keys, l.response.Heads, indexes)
-		if err != nil {
-			l.fail(err)
+		read, err := machine.LoadRecentHeads(l.keys, l.response.Heads, indexes)
+		if err != nil || machine.AreHeadsUnchanged(&read, l.keys, indexes) {
+			l.resolveLoadedKeys(&read, indexes, err)
 			return
 		}
-		service.options.Budget.RecordRead(service.options.Runtime.Now().Sub(startedAt))
-		machine.FillCache(&read, l.keys, l.response.Heads, indexes)
-		for _, index := range indexes {
-			l.resolveKey(&read, index)
-		}
-		l.finish()
+		submit(func() {
+			read, err := machine.LoadHeads(l.keys, l.response.Heads, indexes)
+			l.resolveLoadedKeys(&read, indexes, err)
+		})
 	}
-	submit := func() { service.lookupWorkers.submit(job{run: load, fail: l.fail}) }
 	if len(indexes) > maxLoopReadCount {
-		submit()
+		submit(load)
 		return
 	}
-	l.group.readGate.Post(load, submit)
+	l.group.readGate.Post(load, func() { submit(load) })
+}
+
+// resolveLoadedKeys continues after a load of the heads at indexes that ended with err.
+func (l *lookup) resolveLoadedKeys(read *state.Summary, indexes []int, err error) {
+	if err != nil {
+		l.fail(err)
+		return
+	}
+	options := &l.group.service.options
+	options.Budget.RecordRead(options.Runtime.Now().Sub(l.missedAt))
+	l.group.machine.FillCache(read, l.keys, l.response.Heads, indexes)
+	for _, index := range indexes {
+		l.resolveKey(read, index)
+	}
+	l.finish()
 }
 
 // resolveKey turns the stored head at index into the answer.

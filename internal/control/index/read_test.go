@@ -239,3 +239,31 @@ func TestReferenceScanSeeksPastTheKeysThatShareAHash(t *testing.T) {
 	move.requirePhase(firstGroup, state.PhaseReleased)
 	requireReferences("shared", "single", "moved and kept")
 }
+
+// A get that saw the batch could be followed by one that still finds the previous head in the cache.
+func TestLookupDuringACommitWaitsOnlyForAKeyOfItsBatch(t *testing.T) {
+	h := newHarness(t)
+	h.putKeys("changed", "other")
+	replica := h.replicas[firstGroup]
+	replica.isApplyPaused = true
+	h.startCommit(firstGroup, h.newDelete("changed"))
+	h.runUntilIdle()
+	replica.machine.ClearCache()
+	batch := replica.store.DB.NewBatch()
+	defer batch.Close()
+	_, err := replica.machine.Apply(batch, replica.log[len(replica.log)-1])
+	require.NoError(t, err)
+
+	var changed *future[wire.LookupResponse]
+	require.NoError(t, replica.machine.Commit(func() error {
+		err := batch.Commit(pebble.NoSync)
+		require.NotNil(t, h.getHead(firstGroup, "other"))
+		// Only the first step runs here, because the second waits for this commit.
+		changed = h.startLookup(firstGroup, "changed")
+		first, _ := h.service.lookupWorkers.takeJob(nil)
+		first.run()
+		require.False(t, changed.isDone)
+		return err
+	}))
+	require.Empty(t, changed.waitForResponse().Heads[0])
+}

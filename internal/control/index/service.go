@@ -71,6 +71,7 @@ type Options struct {
 type Service struct {
 	clocks  *clocks.Node
 	values  *valueCache
+	grant   roundGrant
 	options Options
 	metrics *metrics
 	// Separate pools keep slow requests from delaying fast ones.
@@ -107,6 +108,7 @@ func NewService(options Options) *Service {
 		scanWorkers:     newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
 		sharedLists:     newSharedLists(options.Runtime),
 	}
+	service.grant.maxRate = maxRoundsPerCoreSecond * float64(options.CoreCount)
 	service.groups.Store(&map[uint32]*group{})
 	return service
 }

@@ -45,11 +45,10 @@ func (m *Machine) GetReadableSummary() (Summary, error) {
 
 // ReadSnapshot calls read with the published state. It may wait for I/O.
 func (m *Machine) ReadSnapshot(read func(*Snapshot) error) error {
-	return m.readSnapshotWith(func() bool { return false }, read)
+	return m.readSnapshotWith(false, read)
 }
 
-// readSnapshotWith omits the memtables if shouldSkipMemtables, which runs under commitMutex, says so.
-func (m *Machine) readSnapshotWith(shouldSkipMemtables func() bool, read func(*Snapshot) error) error {
+func (m *Machine) readSnapshotWith(shouldSkipMemtables bool, read func(*Snapshot) error) error {
 	opened, err := m.openSnapshot(shouldSkipMemtables)
 	if err != nil {
 		return err
@@ -59,7 +58,7 @@ func (m *Machine) readSnapshotWith(shouldSkipMemtables func() bool, read func(*S
 
 // RetainSnapshot is ReadSnapshot for a read in several steps. The caller closes the result.
 func (m *Machine) RetainSnapshot() (*Snapshot, error) {
-	opened, err := m.openSnapshot(func() bool { return false })
+	opened, err := m.openSnapshot(false)
 	if err != nil {
 		return nil, err
 	}
@@ -72,13 +71,13 @@ func (s *Snapshot) Close() error {
 	return s.Iterator.Close()
 }
 
-func (m *Machine) openSnapshot(shouldSkipMemtables func() bool) (Snapshot, error) {
+func (m *Machine) openSnapshot(shouldSkipMemtables bool) (Snapshot, error) {
 	m.commitMutex.RLock()
 	defer m.commitMutex.RUnlock()
 	if err := m.checkReadable(); err != nil {
 		return Snapshot{}, err
 	}
-	iterator, err := m.published.store.DB.NewIter(m.published.makeIteratorOptions(shouldSkipMemtables()))
+	iterator, err := m.published.store.DB.NewIter(m.published.makeIteratorOptions(shouldSkipMemtables))
 	if err != nil {
 		return Snapshot{}, err
 	}
@@ -141,50 +140,80 @@ func (m *Machine) ReadCachedHeads(keys, heads [][]byte) (current Summary, missin
 	return m.published, missingIndexes, nil
 }
 
-// ReadHeads returns the stored heads of keys, as of basis or a later state. It may wait for I/O.
+// ReadHeads returns the stored heads of keys, as of basis or a later state. It may wait for I/O, but not for Commit.
 func (m *Machine) ReadHeads(keys [][]byte, shouldFillCache bool) (heads [][]byte, basis Summary, err error) {
 	heads = make([][]byte, len(keys))
 	basis, missingIndexes, err := m.ReadCachedHeads(keys, heads)
 	if err != nil || len(missingIndexes) == 0 {
 		return heads, basis, err
 	}
-	read, err := m.LoadHeads(keys, heads, missingIndexes)
+	read, err := m.LoadRecentHeads(keys, heads, missingIndexes)
 	if err == nil && shouldFillCache {
 		m.FillCache(&read, keys, heads, missingIndexes)
 	}
 	return heads, basis, err
 }
 
-// LoadHeads is snapshot.ReadHeads on a new snapshot, whose state it returns. It searches the memtables,
-// which costs a dozen CPU cache misses, only for the keys that may have changed since the last flush.
+// LoadHeads is snapshot.ReadHeads on a new snapshot, whose state it returns.
 func (m *Machine) LoadHeads(keys, heads [][]byte, indexes []int) (read Summary, err error) {
-	flushedCount := 0
-	partitionIndexes := func() bool {
-		flushedIndex := m.FlushedIndex.Load()
-		for position, index := range indexes {
-			if max(m.published.restoredIndex, m.getModifiedIndex(keys[index]).Load()) <= flushedIndex {
-				indexes[position], indexes[flushedCount] = indexes[flushedCount], index
-				flushedCount++
-			}
-		}
-		return flushedCount > 0
-	}
-	err = m.readSnapshotWith(partitionIndexes, func(s *Snapshot) error {
+	err = m.ReadSnapshot(func(s *Snapshot) error {
 		read = s.Summary
-		if flushedCount > 0 {
-			if err := s.readHeads(keys, heads, indexes[:flushedCount]); err != nil || flushedCount == len(indexes) {
-				return err
-			}
-			s.Iterator.SetOptions(s.makeIteratorOptions(false))
-		}
-		return s.readHeads(keys, heads, indexes[flushedCount:])
+		return s.readHeads(keys, heads, indexes)
 	})
 	return read, err
 }
 
+// LoadRecentHeads is LoadHeads without a wait for Commit. So a head may be newer than the returned state, and than any
+// published one, unless AreHeadsUnchanged says otherwise. It searches the memtables, which costs a dozen CPU cache
+// misses, only for the keys that may have changed since the last flush.
+func (m *Machine) LoadRecentHeads(keys, heads [][]byte, indexes []int) (read Summary, err error) {
+	read, flushedIndex, err := m.retainPublished()
+	if err != nil {
+		return read, err
+	}
+	defer read.store.Release()
+	flushedCount := 0
+	for position, index := range indexes {
+		if max(read.restoredIndex, m.getModifiedIndex(keys[index]).Load()) <= flushedIndex {
+			indexes[position], indexes[flushedCount] = indexes[flushedCount], index
+			flushedCount++
+		}
+	}
+	s := Snapshot{Summary: read}
+	if s.Iterator, err = read.store.DB.NewIter(read.makeIteratorOptions(flushedCount > 0)); err != nil {
+		return read, err
+	}
+	err = s.readHeads(keys, heads, indexes[:flushedCount])
+	if err == nil && flushedCount < len(indexes) {
+		if flushedCount > 0 {
+			s.Iterator.SetOptions(read.makeIteratorOptions(false))
+		}
+		err = s.readHeads(keys, heads, indexes[flushedCount:])
+	}
+	return read, errors.Join(err, s.Iterator.Close())
+}
+
+// retainPublished returns the published state with a reference to its store, and a FlushedIndex of that store.
+func (m *Machine) retainPublished() (current Summary, flushedIndex uint64, err error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if err := m.checkReadable(); err != nil {
+		return Summary{}, 0, err
+	}
+	m.published.store.Retain()
+	return m.published, m.FlushedIndex.Load(), nil
+}
+
+// AreHeadsUnchanged reports whether a finished LoadRecentHeads has read the heads of exactly the state that it returned.
+// Apply sets a key's slot before its batch can be read, and only a Restore can lower the slot again.
+func (m *Machine) AreHeadsUnchanged(read *Summary, keys [][]byte, indexes []int) bool {
+	isChanged := func(index int) bool { return m.getModifiedIndex(keys[index]).Load() > read.AppliedIndex }
+	return !slices.ContainsFunc(indexes, isChanged) && m.GetSummary().generation == read.generation
+}
+
 // UpdateFlushedIndex reads the index of the last journal record in the tables.
 func (m *Machine) UpdateFlushedIndex() error {
-	return m.readSnapshotWith(func() bool { return true }, func(s *Snapshot) error {
+	return m.readSnapshotWith(true, func(s *Snapshot) error {
 		journal := store.GetPrefixBounds(store.JournalPrefix)
 		s.Iterator.SetBounds(journal.Lower, journal.Upper)
 		if !s.Iterator.Last() {
