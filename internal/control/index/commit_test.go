@@ -15,7 +15,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
-	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 func TestPutStoresEveryFieldOfTheHead(t *testing.T) {
@@ -258,9 +257,11 @@ func TestOnlyHighCommitRatesArePaced(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, countEntries(500), 500)
 	countEntries(4000) // The controller needs one window to measure the rate.
-	require.InDelta(t, float64(time.Second/pace.CommitInterval), countEntries(4000), 8)
+	require.InDelta(t, float64(time.Second/entryInterval), countEntries(4000), 8)
 
-	h.advanceClock(pace.CommitInterval)
+	h.advanceClock(2 * entryInterval)
+	h.startCommit(firstGroup, h.newPut("k", "v"))
+	h.advanceClock(0)
 	entryCount := len(replica.log)
 	for range fullWriteCount - 1 {
 		h.startCommit(firstGroup, h.newPut("k", "v"))
@@ -270,4 +271,25 @@ func TestOnlyHighCommitRatesArePaced(t *testing.T) {
 	h.startCommit(firstGroup, h.newPut("k", "v"))
 	h.advanceClock(0)
 	require.Greater(t, len(replica.log), entryCount, "a full entry must not wait for the interval")
+}
+
+func TestRequestsShareAnEntryWhileAnotherIsInFlight(t *testing.T) {
+	h := newHarness(t)
+	replica := h.replicas[firstGroup]
+	h.putKeys("k")
+	initialCount := len(replica.log)
+	startCommits := func(count int) (addedEntryCount int) {
+		for range count {
+			h.startCommit(firstGroup, h.newPut("k", "v"))
+			h.runUntilIdle()
+		}
+		return len(replica.log) - initialCount
+	}
+	replica.isApplyPaused = true
+	require.Equal(t, 1, startCommits(5))
+	h.advanceClock(entryInterval)
+	require.Equal(t, 2, startCommits(5), "a distant quorum delays a request by at most entryInterval")
+	replica.isApplyPaused = false
+	h.runUntilIdle()
+	require.Equal(t, 3, startCommits(0))
 }

@@ -18,6 +18,9 @@ const (
 	// An entry costs a log sync on every voter, so a commit request counts as this many requests for pacing.
 	// That bounds the entries of many gateways that are not paced themselves.
 	commitRequestWeight = 3
+	// While the committer is paced or an entry is in flight, the next entry follows entryInterval after the last one at
+	// the earliest. So a lone request never waits.
+	entryInterval = 5 * time.Millisecond
 	// An entry of fullWriteCount writes gains little from more, and does not wait.
 	fullWriteCount = 256
 	// maxLoopWriteCount is the most new writes that one job of the event loop proposes, at about 5 µs each.
@@ -42,8 +45,11 @@ type committer struct {
 	pendingBytes int
 	// newWriteCount counts the writes that were queued since the task last ran.
 	newWriteCount int
-	// isScheduled reports that the task will run by pace.GetEntryTime.
+	// isScheduled reports that the task will run by entryInterval after lastEntryAt.
 	isScheduled bool
+	lastEntryAt time.Time
+	// unappliedCount counts the entries that are being built, replicated or applied.
+	unappliedCount int
 }
 
 func newCommitter(g *group) *committer {
@@ -82,14 +88,26 @@ func (c *committer) addLocked(pending *pendingCommit) (isDue bool) {
 	c.newWriteCount += len(pending.commands)
 	c.pacing.CountRequests(commitRequestWeight)
 	now := c.runtime.Now()
-	isPaced := c.pacing.Update(now)
+	isPaced, delay := c.pacing.Update(now), entryInterval-now.Sub(c.lastEntryAt)
 	isForRead := len(pending.commands) == 0
-	isDue = isForRead || !isPaced || c.newWriteCount >= fullWriteCount
-	if !isDue && !c.isScheduled {
-		c.task.Schedule(pace.GetEntryTime(now).Sub(now))
+	if isForRead || delay <= 0 || !isPaced && c.unappliedCount == 0 || c.newWriteCount >= fullWriteCount {
+		return true
 	}
-	c.isScheduled = true
-	return isDue
+	if !c.isScheduled {
+		c.isScheduled = true
+		c.task.Schedule(delay)
+	}
+	return false
+}
+
+// finishProposal follows the apply or the failure of an entry, and releases the requests that have waited only for that.
+func (c *committer) finishProposal() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unappliedCount--
+	if c.unappliedCount == 0 && c.isScheduled && !c.pacing.IsPaced() {
+		c.task.Schedule(0)
+	}
 }
 
 func (c *committer) scheduleTask() { c.task.Schedule(0) }
@@ -115,10 +133,17 @@ func (c *committer) proposeQueued() {
 		for ; len(ready) > 0 && batch.byteCount < entryTargetBytes; ready = ready[1:] {
 			batch.requests, batch.byteCount = append(batch.requests, ready[0]), batch.byteCount+ready[0].byteCount
 		}
+		c.mutex.Lock()
+		c.lastEntryAt = c.runtime.Now()
+		c.unappliedCount++
+		c.mutex.Unlock()
 		if len(ready) == 0 {
 			batch.proposeEntry()
 		} else {
-			service.commitWorkers.submit(job{batch.proposeEntry, func(err error) { batch.finish(commitResult{}, err) }})
+			service.commitWorkers.submit(job{batch.proposeEntry, func(err error) {
+				c.finishProposal()
+				batch.finish(commitResult{}, err)
+			}})
 		}
 	}
 }

@@ -34,6 +34,7 @@ func (b *entryBatch) proposeEntry() {
 	g.attachPreviousHeads(entry, keys, true)
 	g.service.metrics.writeEntries.Inc()
 	g.proposeCommands(entry, slices.ContainsFunc(commands, (*pendingCommand).hasTTL), func(result any, err error) {
+		b.committer.finishProposal()
 		if err != nil || count == 0 {
 			b.finish(commitResult{}, err)
 			return
