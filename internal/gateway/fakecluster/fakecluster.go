@@ -59,6 +59,8 @@ type Cluster struct {
 	OnWrite      func(write *wire.Write) (wire.WriteStatus, error)
 	OnUsage      func() (valueBytes uint64, err error)
 	OnList       func(request *wire.ListKeysRequest) *wire.ListKeysResponse
+	// RoundIntervalMs is that of every response to a lookup.
+	RoundIntervalMs uint32
 	// ClockReportCounts has the number of wall-clock samples, by node id.
 	ClockReportCounts [4]int
 	// LatestTimeMs is that of every commit response.
@@ -145,6 +147,7 @@ func (c *Cluster) registerIndex(server *rpc.Server, nodeID uint32) {
 		encoded, _ := head.MarshalVT()
 		response := &wire.LookupResponse{Heads: slices.Repeat([][]byte{encoded}, len(request.Keys)), ElapsedMs: c.getElapsedMs()}
 		response.Values = slices.Repeat([][]byte{c.LeaderValue}, len(request.Keys))
+		response.RoundIntervalMs = c.RoundIntervalMs
 		c.recordOffers(request.OfferedValues)
 		if request.CallerConfirmsTerm {
 			response.Term, response.Voters = c.Terms[nodeID], []uint64{1, 2, 3}

@@ -18,19 +18,17 @@ import (
 // Client batches the calls of many tasks. It is safe for concurrent use.
 type Client struct {
 	*node.Base
-	offers           valueOffers
-	health           peerhealth.Tracker
-	termLatencies    termLatencies
-	leaders          *leaderTracker
-	groupTimes       clocks.GroupTimes
-	reporter         clocks.Reporter
-	positions        witness.Positions
-	pendingReports   sync.Map // the set of control nodes with a call of ReportCommits
-	lookups          *eventloop.Batcher[*Lookup]
-	congested        congestedGroups
-	congestedLookups *eventloop.Batcher[*Lookup]
-	commits          *eventloop.Batcher[*Commit]
-	readBarriers     prometheus.Counter
+	offers         valueOffers
+	health         peerhealth.Tracker
+	termLatencies  termLatencies
+	leaders        *leaderTracker
+	groupTimes     clocks.GroupTimes
+	reporter       clocks.Reporter
+	positions      witness.Positions
+	pendingReports sync.Map // the set of control nodes with a call of ReportCommits
+	rounds         *roundSchedule
+	commits        *eventloop.Batcher[*Commit]
+	readBarriers   prometheus.Counter
 }
 
 // Start returns a client whose background work runs until base is closed.
@@ -38,8 +36,7 @@ func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c := &Client{Base: base, leaders: startLeaderTracker(base)}
 	c.offers.byGroup = map[uint32]groupOffers{}
 	c.termLatencies.nodes = map[uint32]termLatency{}
-	c.lookups = eventloop.NewBatcher(base.Loop, c.startReadRound)
-	c.congestedLookups = eventloop.NewScheduledBatcher(base.Loop, getCongestedRoundTime, c.startReadRound)
+	c.rounds = newRoundSchedule(base.Loop, c.startReadRound)
 	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)
 	c.commits.EarlySchedule = pace.GetCertifiedCommitTime
 	c.readBarriers = metrics.NewCounter(prometheus.CounterOpts{

@@ -7,17 +7,57 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
-// ConfirmTerm returns a value for wire.ListKeysRequest.ConfirmedTerm. It shares the read round of the lookups, which
-// spares the group a round of heartbeats.
+// maxUnansweredTime is how long lists are sent to a group that confirms no term.
+const maxUnansweredTime = 250 * time.Millisecond
+
+// ConfirmTerm returns a term in which a quorum of the group was after the call, or 0. It shares the read round of the
+// lookups, which spares the group a round of heartbeats.
 func (c *Client) ConfirmTerm(task *eventloop.Task, groupID uint32, deadline time.Time) (uint64, error) {
-	confirmation := &Lookup{groupID: groupID, deadline: deadline}
-	c.lookups.Add(confirmation)
+	confirmation := c.startConfirmation(groupID, deadline)
 	confirmation.finished.Wait(task)
 	return confirmation.term, confirmation.err
 }
 
-// ListKeys sends request to its group's leader.
+func (c *Client) startConfirmation(groupID uint32, deadline time.Time) *Lookup {
+	confirmation := &Lookup{groupID: groupID, deadline: deadline}
+	c.queueLookup(confirmation)
+	return confirmation
+}
+
+// WaitForGroup returns at once if ListKeys can be expected to succeed, and otherwise after a round trip to the group.
+func (c *Client) WaitForGroup(task *eventloop.Task, groupID uint32, deadline time.Time) error {
+	group, now := c.rounds.getGroup(groupID), eventloop.GetInstant()
+	since := group.unansweredSince.Load()
+	if group.term.Load() != 0 && (since == 0 || time.Duration(now-since) < maxUnansweredTime) {
+		return nil
+	}
+	_, err := c.ConfirmTerm(task, groupID, deadline)
+	return err
+}
+
+// ListKeys returns a linearizable response of the group's leader. As with lookups, the leader reads while a round confirms
+// its term. The request names the last known term, and is repeated if the round confirms another.
 func (c *Client) ListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {
+	group := c.rounds.getGroup(request.GroupId)
+	group.unansweredSince.CompareAndSwap(0, eventloop.GetInstant())
+	confirmation := c.startConfirmation(request.GroupId, deadline)
+	request.ConfirmedTerm = group.term.Load()
+	response, err := c.callListKeys(task, request, deadline)
+	if err != nil || request.ConfirmedTerm == 0 { // Without a term, the leader has used a read barrier.
+		return response, err
+	}
+	confirmation.finished.Wait(task)
+	switch {
+	case confirmation.err != nil:
+		return nil, confirmation.err
+	case confirmation.term == request.ConfirmedTerm:
+		return response, nil
+	}
+	request.ConfirmedTerm = confirmation.term
+	return c.callListKeys(task, request, deadline)
+}
+
+func (c *Client) callListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {
 	request.TimeoutMs, request.Witnessed, request.GatewayClock = getTimeoutMs(deadline), c.positions.GetPosition(request.GroupId), c.buildClockSample()
 	sentAt := time.Now()
 	response, err := callLeader(c.leaders, task, request.GroupId, wire.ListKeys, request, deadline)

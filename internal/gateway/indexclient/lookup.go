@@ -54,11 +54,7 @@ func (c *Client) RunLookup(task *eventloop.Task, lookup *Lookup, deadline time.T
 // StartLookup is RunLookup without a waiting task. It starts resume once TakeResult may be called.
 func (c *Client) StartLookup(lookup *Lookup, deadline time.Time, resume eventloop.Work) {
 	lookup.groupID, lookup.deadline, lookup.resume = c.Maps.Get().FindIndexGroup(lookup.IndexKey), deadline, resume
-	if c.congested.hasGroup(lookup.groupID) {
-		c.congestedLookups.Add(lookup)
-	} else {
-		c.lookups.Add(lookup)
-	}
+	c.queueLookup(lookup)
 }
 
 // TakeResult returns the result of LookUp.
@@ -141,7 +137,7 @@ func (b *lookupBatch) repeatWithBarrier() {
 	var expired []*Lookup
 	for _, item := range b.lookups {
 		if item.NeedsBarrier = true; now.Before(item.deadline) {
-			b.client.lookups.Add(item)
+			b.client.queueLookup(item)
 		} else {
 			expired = append(expired, item)
 		}
@@ -155,7 +151,7 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	if err == nil && len(response.Heads) != len(b.request.Keys) {
 		err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d heads for %d keys", b.groupID, len(response.Heads), len(b.request.Keys))
 	}
-	b.client.congested.recordLatency(b.groupID, time.Since(b.startedAt))
+	b.client.rounds.getGroup(b.groupID).recordBatch(response, time.Since(b.startedAt))
 	// A recent sample is kept, because this one has aged while its term was confirmed.
 	b.client.recordGroupTime(b.groupID, response.GetElapsedMs(), b.startedAt, time.Second)
 	keyIndex, continuations := 0, make([]eventloop.Work, 0, len(b.lookups))

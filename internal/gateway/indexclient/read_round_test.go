@@ -48,6 +48,20 @@ func TestRoundAsksNoSlowVoterWhileOthersFormAQuorum(t *testing.T) {
 	require.Equal(t, []uint32{2}, selectAfterCalls(2*fast, fast), "the voter has recovered")
 }
 
+func TestUnpacedGatewayKeepsTheGrantedInterval(t *testing.T) {
+	const lookupCount, interval = 20, 16 * time.Millisecond
+	cluster := fakecluster.Start(t, func(c *fakecluster.Cluster) {
+		c.RoundIntervalMs = uint32(interval.Milliseconds())
+		c.OnLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return fakecluster.NewHead(1, "value"), nil }
+	})
+	client, task, startedAt := Start(cluster.Base, promauto.With(nil)), cluster.Base.Loop.AdoptGoroutine(), time.Now()
+	for range lookupCount {
+		_, err := client.LookUp(task, &Lookup{IndexKey: []byte("key")}, time.Now().Add(time.Minute))
+		require.NoError(t, err)
+	}
+	require.Greater(t, time.Since(startedAt), (lookupCount-2)*interval)
+}
+
 func TestSpareVoterConfirmsTheTermInPlaceOfASilentOne(t *testing.T) {
 	// On a busy machine, termTimeout may pass first. Without a hedge, it always does.
 	for range 20 {

@@ -153,7 +153,7 @@ func (r *Reader) listSpan(start, end []byte, limit, pageBytes int) (response *wi
 		}
 		groupID = s.Maps.Get().FindIndexGroup(start)
 		call := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: uint32(limit)}
-		call.ConfirmedTerm, err = s.index.ConfirmTerm(request.Task, groupID, request.Deadline)
+		err = s.index.WaitForGroup(request.Task, groupID, request.Deadline)
 		request.EndStage(inflight.StageIndex)
 		if err != nil {
 			continue
