@@ -32,6 +32,11 @@ func (g *Gateway) Begin(task *eventloop.Task, input inflight.Input, startedAt ti
 	return o
 }
 
+// CheckPut starts a put of one key.
+func (o *Operation) CheckPut(key []byte, attributes writepath.Attributes) (writepath.CheckedPut, error) {
+	return o.writer.CheckPut(key, attributes)
+}
+
 // OpenWriter refuses a token that permits action on no key, so that its request's body is not read. The writer
 // authorizes each key itself.
 func (o *Operation) OpenWriter(action inflight.Action) (*writepath.Writer, error) {

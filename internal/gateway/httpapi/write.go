@@ -13,41 +13,32 @@ import (
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/inflight"
-	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
 func servePut(exchange *httpserver.Exchange, operation *gateway.Operation, key []byte, query url.Values) error {
+	attributes, attributesErr := parseAttributes(&exchange.RequestHeader, query)
+	options, optionsErr := parseWriteOptions(&exchange.RequestHeader)
 	// Whatever can be refused without the value is refused before it takes memory.
-	writer, err := operation.OpenWriter(inflight.ActionWrite)
-	if err != nil {
+	put, err := operation.CheckPut(key, attributes)
+	if err := cmp.Or(err, attributesErr, optionsErr); err != nil {
 		return err
 	}
-	attributes, options, err := parsePut(&exchange.RequestHeader, key, query)
-	if err != nil {
+	if err := put.CheckQuota(options); err != nil {
 		return err
 	}
-	if err := writer.CheckQuota(options); err != nil {
-		return err
-	}
-	upload, err := writer.ReadValue(exchange.GetBody())
+	upload, err := put.ReadValue(exchange.GetBody())
 	if err != nil {
 		return err
 	}
 	if err := checkUpload(&exchange.RequestHeader, operation, upload); err != nil {
 		return err
 	}
-	result, err := writer.Put(key, upload, attributes, options)
+	result, err := put.Store(upload, options)
 	if err == nil {
 		writePutResult(exchange, upload, result)
 	}
 	return err
-}
-
-func parsePut(headers *httpserver.RequestHeader, key []byte, query url.Values) (writepath.Attributes, writepath.Options, error) {
-	attributes, attributesErr := parseAttributes(headers, query)
-	options, optionsErr := parseWriteOptions(headers)
-	return attributes, options, cmp.Or(limits.ValidateKey(key), attributesErr, optionsErr)
 }
 
 func checkUpload(headers *httpserver.RequestHeader, operation *gateway.Operation, upload *writepath.Upload) error {
@@ -79,7 +70,7 @@ func parseAttributes(headers *httpserver.RequestHeader, query url.Values) (write
 	expiresAt, expiresErr := httpio.ParsePositive(query, "expires_at", 0)
 	metadata := attribute.DecodeMetadata(headers.GetField("X-Metadata"))
 	attributes := writepath.Attributes{ContentType: string(headers.GetContentType()), Metadata: metadata, TTLSeconds: ttl, ExpiresAt: expiresAt}
-	return attributes, cmp.Or(ttlErr, expiresErr, attributes.Validate())
+	return attributes, cmp.Or(ttlErr, expiresErr)
 }
 
 func checkContentHash(header []byte, actual body.Hash) error {

@@ -62,39 +62,47 @@ func (r *request) getMetadata() error {
 }
 
 func (r *request) putValue() error {
-	writer, err := r.operation.OpenWriter(inflight.ActionWrite)
-	if err != nil {
-		return err
-	}
 	key, keyErr := r.decodeKey()
 	attributes, expiryErr := r.parseExpiry()
 	options, optionsErr := httpio.ParseWriteOptions(&r.RequestHeader)
 	// Whatever can be refused without the value is refused before it takes memory.
-	if err := cmp.Or(keyErr, expiryErr, optionsErr, writer.CheckQuota(options)); err != nil {
+	put, err := r.operation.CheckPut(key, attributes)
+	if err := cmp.Or(keyErr, err, expiryErr, optionsErr); err != nil {
 		return err
 	}
-	var upload *writepath.Upload
-	if contentType := r.GetContentType(); bytes.EqualFold(contentType[:min(len(contentType), len(formType))], []byte(formType)) {
-		upload, attributes.Metadata, err = r.readForm(writer, string(contentType))
-	} else {
-		upload, err = writer.ReadValue(r.GetBody())
+	if err := put.CheckQuota(options); err != nil {
+		return err
 	}
+	upload, err := r.readValue(&put)
 	if err != nil {
 		return err
 	}
 	options.Attempt = r.attempt
-	if _, err := writer.Put(key, upload, attributes, options); err != nil {
+	if _, err := put.Store(upload, options); err != nil {
 		return err
 	}
 	writeEmptySuccess(r.Exchange)
 	return nil
 }
 
+// readValue also gives put the metadata of a form.
+func (r *request) readValue(put *writepath.CheckedPut) (*writepath.Upload, error) {
+	contentType := r.GetContentType()
+	if !bytes.EqualFold(contentType[:min(len(contentType), len(formType))], []byte(formType)) {
+		return put.ReadValue(r.GetBody())
+	}
+	upload, metadata, err := r.readForm(put.Writer, string(contentType))
+	if err != nil {
+		return nil, err
+	}
+	return upload, put.SetMetadata(metadata)
+}
+
 func (r *request) parseExpiry() (writepath.Attributes, error) {
 	ttlSeconds, ttlErr := httpio.ParsePositive(r.query, "expiration_ttl", 0)
 	expiresAt, expiresAtErr := httpio.ParsePositive(r.query, "expiration", 0)
 	attributes := newAttributes(ttlSeconds, expiresAt)
-	return attributes, cmp.Or(ttlErr, expiresAtErr, attributes.Validate())
+	return attributes, cmp.Or(ttlErr, expiresAtErr)
 }
 
 // newAttributes prefers expiration_ttl to expiration, as Workers KV does.

@@ -40,15 +40,36 @@ var (
 		Message: "X-Write-Deadline has passed, or the tenant's ranges have moved; this attempt had no effect, but earlier ones may have had"}
 )
 
+// deadlineState says what a client's deadline permits.
+type deadlineState uint8
+
+const (
+	deadlineAbsent deadlineState = iota
+	// deadlineUncovered is a deadline without the key's group, or the request for a first one.
+	deadlineUncovered
+	// deadlineIssued permits the write in groupID. That is 0 if the tenant's routes have changed since.
+	deadlineIssued
+)
+
 // clientDeadline is the part of a client's deadline that applies to one key.
 type clientDeadline struct {
-	refusal     *apierror.Error // the answer if the deadline does not permit the write; nil without a deadline
+	state       deadlineState
 	groupID     uint32
 	issuedAtMs  int64
 	routesEpoch uint64 // at least 1 if groupID is set
 	// Both count from issuedAtMs. retentionMs covers the lifetime of every attempt that has this deadline.
 	lifetimeMs, retentionMs int64
 	isBinding               bool // it is the limit of the current attempt, because the gateway's own is later
+}
+
+func (d *clientDeadline) isPresent() bool { return d.state != deadlineAbsent }
+
+// getError returns the answer to a write that the deadline does not permit.
+func (d *clientDeadline) getError() error {
+	if d.state == deadlineUncovered {
+		return ErrDeadlineRequired
+	}
+	return ErrDeadlineExpired
 }
 
 // IssueDeadline returns a deadline for the tenant's next writes. It omits groups whose time is unknown, and does not block.
@@ -108,7 +129,7 @@ func (s *Service) parseClientDeadline(text, indexKey []byte) (clientDeadline, er
 	case "":
 		return clientDeadline{}, nil
 	case "none":
-		return clientDeadline{refusal: ErrDeadlineRequired}, nil
+		return clientDeadline{state: deadlineUncovered}, nil
 	}
 	clusterMap := s.Maps.Get()
 	groupID := clusterMap.FindIndexGroup(indexKey)
@@ -121,17 +142,17 @@ func (s *Service) parseClientDeadline(text, indexKey []byte) (clientDeadline, er
 	case digestErr != nil || hasGroup && timeErr != nil:
 		return clientDeadline{}, apierror.Invalidf("deadline_invalid", "X-Write-Deadline is %.100q; expected none, or the value from a response", text)
 	case digest != s.tenantRoutes.findRoutes(clusterMap, tenantID).digest:
-		return clientDeadline{refusal: ErrDeadlineExpired}, nil
+		return clientDeadline{state: deadlineIssued}, nil
 	case !hasGroup:
-		return clientDeadline{refusal: ErrDeadlineRequired}, nil
+		return clientDeadline{state: deadlineUncovered}, nil
 	}
 	routesEpoch := parseRoutesEpoch(text) // Without one, the deadline precedes every recorded import.
-	return clientDeadline{refusal: ErrDeadlineExpired, groupID: groupID, issuedAtMs: int64(issuedAtMs), routesEpoch: max(routesEpoch, 1)}, nil
+	return clientDeadline{state: deadlineIssued, groupID: groupID, issuedAtMs: int64(issuedAtMs), routesEpoch: max(routesEpoch, 1)}, nil
 }
 
 // limitAttempt restricts command, which has the gateway's own deadline.
 func (d *clientDeadline) limitAttempt(command *wire.Command) {
-	if d.refusal == nil {
+	if !d.isPresent() {
 		return
 	}
 	deadline := command.Deadline

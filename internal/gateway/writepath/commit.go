@@ -114,7 +114,7 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		}
 		request.EndStage(inflight.StageIndex)
 	}
-	if pending.clientDeadline.refusal == ErrDeadlineRequired { // The next one covers the key, now that its group's time is known.
+	if pending.clientDeadline.state == deadlineUncovered { // The next one covers the key, now that its group's time is known.
 		pending.Result = &wire.WriteResult{Status: wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED}
 		return nil
 	}
@@ -185,7 +185,7 @@ func (s *Service) evaluateResult(pending *pendingWrite) error {
 		}
 		return errCommitTooLate
 	case wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
-		if pending.clientDeadline.refusal != nil {
+		if pending.clientDeadline.isPresent() {
 			return nil
 		}
 		return errMapsDiffer
@@ -227,9 +227,9 @@ func (p *pendingWrite) convertStatus() error {
 		return newPastExpiryError(expiresAtMs / 1000)
 	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED, wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
 		if p.mayHaveApplied {
-			return apierror.NewWriteFailure(true, p.clientDeadline.refusal)
+			return apierror.NewWriteFailure(true, p.clientDeadline.getError())
 		}
-		return p.clientDeadline.refusal
+		return p.clientDeadline.getError()
 	default:
 		return apierror.Errorf(apierror.KindOutcomeUnknown, "outcome_unknown", "the index returned the unknown status %d", status)
 	}

@@ -20,7 +20,7 @@ const (
 
 // identifyWrite sets the key, the condition, and the request id and deadline under which pending takes effect at most once.
 func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Options) (err error) {
-	if err := limits.ValidateKey(key); err != nil {
+	if err := w.request.ConfirmValidity(); err != nil {
 		return err
 	}
 	if err := w.waitForMap(); err != nil {
@@ -48,7 +48,7 @@ func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Option
 	identity.Fingerprint = describeRequest(mutation).ComputeFingerprint()
 	identity.RetentionMs = uint32(getRetention(valueSize).Milliseconds())
 	// An SDK's last retry can follow two timeouts of 60 s.
-	if options.Attempt != AttemptUnmarked || pending.clientDeadline.refusal != nil && isRepeatable {
+	if options.Attempt != AttemptUnmarked || pending.clientDeadline.isPresent() && isRepeatable {
 		identity.RetentionMs = uint32(getRepeatedCallRetention(valueSize).Milliseconds())
 	}
 	return w.checkUploadDuration(valueSize)

@@ -10,8 +10,43 @@ import (
 // A larger value is cached only once it is read, so that bulk uploads do not churn the cache.
 const maxWriteThroughBytes = bodycache.MaxWholeSize
 
-// Put stores upload, and returns once its head is committed.
+// CheckedPut is a put whose token, key and attributes were accepted, before its value takes memory.
+type CheckedPut struct {
+	*Writer
+	key        []byte
+	attributes Attributes
+}
+
+// CheckPut authorizes and validates a put. After an error, the result must not be used.
+func (w *Writer) CheckPut(key []byte, attributes Attributes) (CheckedPut, error) {
+	if err := w.checkWrite(inflight.ActionWrite, key, &attributes); err != nil {
+		return CheckedPut{}, err
+	}
+	return CheckedPut{w, key, attributes}, nil
+}
+
+// SetMetadata takes metadata that has arrived with the value.
+func (p *CheckedPut) SetMetadata(metadata []byte) error {
+	if err := (&Attributes{Metadata: metadata}).Validate(); err != nil {
+		return err
+	}
+	p.attributes.Metadata = metadata
+	return nil
+}
+
+// Put is CheckPut and Store, for a value that is in memory already.
 func (w *Writer) Put(key []byte, upload *Upload, attributes Attributes, options Options) (*wire.WriteResult, error) {
+	put, err := w.CheckPut(key, attributes)
+	if err != nil {
+		upload.Release()
+		return nil, err
+	}
+	return put.Store(upload, options)
+}
+
+// Store stores upload, and returns once its head is committed.
+func (p *CheckedPut) Store(upload *Upload, options Options) (*wire.WriteResult, error) {
+	w, key, attributes := p.Writer, p.key, p.attributes
 	// The slowest storage node may use the value after the response, so it takes its memory along.
 	if w.request.Reservation.GetSize() > 0 {
 		upload.OnUnused = new(w.request.Reservation.Split(int64(upload.Size))).Release
@@ -20,7 +55,7 @@ func (w *Writer) Put(key []byte, upload *Upload, attributes Attributes, options 
 
 	pending := newPendingWrite()
 	attributes.fillPut(pending.mutation.GetPut(), upload.Hash[:], upload.Size)
-	if err := w.prepareWrite(pending, inflight.ActionWrite, key, &attributes, options); err != nil {
+	if err := w.identifyWrite(pending, key, options); err != nil {
 		return nil, err
 	}
 	if removeNullMetadata(pending.mutation.GetPut()) {

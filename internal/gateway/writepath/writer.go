@@ -14,6 +14,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/indexclient"
 	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/gateway/readpath"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/gateway/tenants"
@@ -60,12 +61,14 @@ func (s *Service) NewWriter(request *inflight.Request, reader *readpath.Reader) 
 	return Writer{service: s, request: request, reader: reader}
 }
 
-// prepareWrite is the first step of every write. pending has only what the client has sent.
+// checkWrite is the first step of every write.
+func (w *Writer) checkWrite(action inflight.Action, key []byte, attributes *Attributes) error {
+	return cmp.Or(w.request.Authorize(action, key), limits.ValidateKey(key), attributes.Validate())
+}
+
+// prepareWrite checks and identifies a write without a value. pending has only what the client has sent.
 func (w *Writer) prepareWrite(pending *pendingWrite, action inflight.Action, key []byte, attributes *Attributes, options Options) error {
-	if err := w.request.Authorize(action, key); err != nil {
-		return err
-	}
-	if err := cmp.Or(w.request.ConfirmValidity(), attributes.Validate()); err != nil {
+	if err := w.checkWrite(action, key, attributes); err != nil {
 		return err
 	}
 	return w.identifyWrite(pending, key, options)
