@@ -22,6 +22,9 @@ const (
 	// Below minDuplicateSearchSize, a match allows searchesPerMatch further searches. Otherwise one in putsPerSearch puts searches.
 	searchesPerMatch = 4
 	putsPerSearch    = 32
+	// After slowCheckCount checks in a row that took minSlowCheckDuration, the index counts as distant.
+	minSlowCheckDuration = 25 * time.Millisecond
+	slowCheckCount       = 6
 )
 
 // searchCredit lets a tenant search for smaller values while it copies them to new keys.
@@ -32,15 +35,45 @@ func (c *searchCredit) tryTakeSearch(size int) bool {
 	return count >= 0 || count%putsPerSearch == 0 && size > maxSmallPutSize
 }
 
+// indexDistance spares puts the round trip of a check while that is long, unless their tenant has duplicates.
+type indexDistance struct{ slowCount, skipCount atomic.Int64 }
+
+func (d *indexDistance) shouldCheck(credit *searchCredit) bool {
+	return d.slowCount.Load() < slowCheckCount || credit.count.Load() > 0 || d.skipCount.Add(1)%putsPerSearch == 0
+}
+
+// recordCheck makes each check at a distance use up credit.
+func (d *indexDistance) recordCheck(duration time.Duration, credit *searchCredit, isFound bool) {
+	switch {
+	case duration < minSlowCheckDuration:
+		d.slowCount.Store(0)
+	case d.slowCount.Add(1) < slowCheckCount:
+	case isFound:
+		credit.count.Store(searchesPerMatch)
+	default:
+		credit.count.Add(-1)
+	}
+}
+
 // isDuplicate reports whether the tenant is known to store upload already. After a failure the value is sent, which is
 // always correct.
 func (w *Writer) isDuplicate(indexKey []byte, upload *Upload) bool {
 	if upload.Size < minDuplicateLookupSize || upload.Size <= maxSmallPutSize && w.isStoreRoundNear() {
 		return false
 	}
+	distance, credit := &w.service.indexDistance, &w.service.tenants.Get(w.request.Tenant.ID).searchCredit
+	if !distance.shouldCheck(credit) {
+		return false
+	}
 	defer w.request.EndStage(inflight.StageIndex)
-	index, deadline := w.service.index, time.Now().Add(duplicateTimeout)
-	credit := &w.service.tenants.Get(w.request.Tenant.ID).searchCredit
+	startedAt := time.Now()
+	isFound := w.findDuplicate(indexKey, upload, credit, startedAt.Add(duplicateTimeout))
+	distance.recordCheck(time.Since(startedAt), credit, isFound)
+	return isFound
+}
+
+func (w *Writer) findDuplicate(indexKey []byte, upload *Upload, credit *searchCredit, deadline time.Time) bool {
+	index := w.service.index
 	if upload.Size < minDuplicateSearchSize {
 		encodedHead, _ := index.LookUp(w.request.Task, &indexclient.Lookup{IndexKey: indexKey}, deadline)
 		if isFound := isHeadOf(encodedHead, upload); isFound || !credit.tryTakeSearch(upload.Size) {

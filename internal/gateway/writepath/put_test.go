@@ -197,3 +197,21 @@ func TestPutOfTheKeysCurrentValueOnlyRenewsReceipts(t *testing.T) {
 		})
 	}
 }
+
+func TestDistantIndexIsCheckedOnlyForTenantsWithDuplicates(t *testing.T) {
+	var distance indexDistance
+	countChecks := func(credit *searchCredit, duration time.Duration, isFound bool) (checkCount int) {
+		for range 4 * putsPerSearch {
+			if distance.shouldCheck(credit) {
+				distance.recordCheck(duration, credit, isFound)
+				checkCount++
+			}
+		}
+		return checkCount
+	}
+	var credit searchCredit
+	require.Equal(t, slowCheckCount+3, countChecks(&credit, minSlowCheckDuration, false))
+	require.Greater(t, countChecks(&credit, minSlowCheckDuration, true), 3*putsPerSearch)
+	require.LessOrEqual(t, countChecks(&credit, minSlowCheckDuration, false), searchesPerMatch+4)
+	require.Greater(t, countChecks(&credit, time.Millisecond, false), 3*putsPerSearch)
+}

@@ -23,14 +23,15 @@ import (
 // Service has what all writers of a gateway share. It is safe for concurrent use.
 type Service struct {
 	*node.Base
-	scheduler    *admission.Scheduler
-	index        *indexclient.Client
-	storage      *storageclient.Client
-	cache        *bodycache.Cache
-	reads        *readpath.Service
-	tenants      tenants.Table[tenantState]
-	tenantRoutes tenantRouteCache
-	gatewayCount atomic.Uint64 // in the map
+	scheduler     *admission.Scheduler
+	index         *indexclient.Client
+	storage       *storageclient.Client
+	cache         *bodycache.Cache
+	reads         *readpath.Service
+	tenants       tenants.Table[tenantState]
+	tenantRoutes  tenantRouteCache
+	indexDistance indexDistance
+	gatewayCount  atomic.Uint64 // in the map
 }
 
 // tenantState exists for the tenants that have a quota or put large values.
