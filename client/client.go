@@ -43,6 +43,8 @@ var (
 	ErrConflict = transport.ErrConflict
 	// ErrPreconditionFailed means that a write's condition did not hold.
 	ErrPreconditionFailed = transport.ErrPreconditionFailed
+	// ErrCursorExpired means that the changes after a cursor are no longer known. Take a new one, and list the keys again.
+	ErrCursorExpired = transport.ErrCursorExpired
 	// ErrRateLimited means that the tenant was still over its request rate at the last attempt.
 	ErrRateLimited = transport.ErrRateLimited
 	// ErrUnavailable means that no gateway served the request within the retry timeout.
@@ -136,13 +138,17 @@ func (c *Client) send(ctx context.Context, request *transport.Request) error {
 }
 
 func getJSON[Result any](ctx context.Context, c *Client, target string) (*Result, error) {
+	return sendForJSON[Result](ctx, c, &transport.Request{Method: http.MethodGet, Target: target})
+}
+
+func sendForJSON[Result any](ctx context.Context, c *Client, request *transport.Request) (*Result, error) {
 	var result *Result
-	err := c.send(ctx, &transport.Request{Method: http.MethodGet, Target: target, Decode: func(response *transport.Response) error {
+	request.Decode = func(response *transport.Response) error {
 		result = new(Result)
 		// This decodes a list page in less than half the time of encoding/json. Metadata may be any JSON that a tenant stored.
 		return jsonv2.Unmarshal(response.Body, result, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	}})
-	if err != nil {
+	}
+	if err := c.send(ctx, request); err != nil {
 		return nil, err
 	}
 	return result, nil

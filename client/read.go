@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/transport"
@@ -27,6 +28,9 @@ type GetOptions struct {
 	// Offset and Length select a range of bytes; a Length of 0 means the rest. The gateway verifies a range
 	// against the value's hash, but the client cannot.
 	Offset, Length int64
+	// Wait delays the answer, for up to MaxWait, until the key has another version than IfNotVersion or is absent.
+	// Without IfNotVersion, it waits until the key exists. It is rounded up to whole seconds.
+	Wait time.Duration
 }
 
 func (o *GetOptions) buildHeader() (http.Header, error) {
@@ -58,13 +62,19 @@ func (c *Client) Get(ctx context.Context, key string, options *GetOptions) (*Ite
 	if err != nil {
 		return nil, err
 	}
+	waitQuery, err := buildWaitQuery(options.Wait)
+	if err != nil {
+		return nil, err
+	}
 	var item *Item
-	err = c.send(ctx, &transport.Request{Method: http.MethodGet, Target: target, Header: header, Decode: func(response *transport.Response) (err error) {
+	request := &transport.Request{Method: http.MethodGet, Target: target + waitQuery, Header: header, Wait: options.Wait}
+	request.Decode = func(response *transport.Response) (err error) {
 		if response.StatusCode != http.StatusNotModified {
 			item, err = decodeItem(key, response, options)
 		}
 		return err
-	}})
+	}
+	err = c.send(ctx, request)
 	if err == nil && item == nil {
 		return nil, ErrNotModified
 	}

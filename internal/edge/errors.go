@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/valyala/fasthttp"
+
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/transport"
@@ -20,4 +22,11 @@ func describeFailure(err error) (status int, failure *apierror.Error) {
 	}
 	failure = apierror.Classify(err)
 	return httpio.GetStatus(failure), failure
+}
+
+func setFailureStatus(exchange *fasthttp.RequestCtx, status int) {
+	exchange.SetStatusCode(status)
+	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+		exchange.Response.Header.Set("Retry-After", "1")
+	}
 }

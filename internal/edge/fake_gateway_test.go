@@ -36,6 +36,8 @@ type fakeGateway struct {
 	requests []*http.Request
 	// intercept, unless nil, follows the evaluation of each request, and may replace its response.
 	intercept func(request *http.Request, response *httptest.ResponseRecorder)
+	// serveChanges is set before the first request, or nil.
+	serveChanges func(request *http.Request, response *httptest.ResponseRecorder)
 }
 
 type fakeValue struct {
@@ -82,6 +84,10 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		refuseRequest(response, 400, "path_unknown", "no streams")
 	case request.URL.Path == "/v1/usage" && request.Header.Get("Authorization") == "Bearer "+edgeToken:
 		refuseRequest(response, 403, "tenant_id_required", "name the tenant")
+	case request.URL.Path == changesPath && g.serveChanges != nil:
+		g.serveChanges(request, response)
+	case request.URL.Path == changesPath:
+		refuseRequest(response, 400, "path_unknown", "no changes")
 	default:
 		if intercept := g.evaluateRequest(request, string(content), response); intercept != nil {
 			intercept(request, response)

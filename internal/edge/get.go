@@ -82,6 +82,7 @@ func (s *Server) getItem(ctx context.Context, request *getRequest) (*keycache.It
 	}
 	if isFresh {
 		s.metrics.countGet(sourceCache)
+		s.recordHit(request.session, request.key)
 		return item, sourceCache, nil
 	}
 	return s.fetchItem(ctx, request, item)

@@ -15,10 +15,10 @@ import (
 
 // metrics name no tenant, so they need no token.
 type metrics struct {
-	serve    fasthttp.RequestHandler
-	gets     map[source]prometheus.Counter
-	failures *prometheus.CounterVec
-	retries  prometheus.Counter
+	serve            fasthttp.RequestHandler
+	gets             map[source]prometheus.Counter
+	failures         *prometheus.CounterVec
+	retries, changes prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
@@ -29,6 +29,7 @@ func newMetrics(s *Server) *metrics {
 		serve: fasthttpadaptor.NewFastHTTPHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})), gets: map[source]prometheus.Counter{},
 		failures: factory.NewCounterVec(prometheus.CounterOpts{Name: "certkv_edge_failures_total", Help: "Calls that have failed, by status."}, []string{"status"}),
 		retries:  factory.NewCounter(prometheus.CounterOpts{Name: "certkv_edge_retries_total", Help: "Attempts that were repeated."}),
+		changes:  factory.NewCounter(prometheus.CounterOpts{Name: "certkv_edge_changes_total", Help: "Changes that were received for early invalidation."}),
 	}
 	gets := factory.NewCounterVec(prometheus.CounterOpts{Name: "certkv_edge_gets_total", Help: "Gets of whole values, by their source."}, []string{"source"})
 	for _, origin := range []source{sourceCache, sourceRevalidated, sourceGateway} {

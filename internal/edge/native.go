@@ -14,6 +14,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -25,15 +26,14 @@ const (
 	keyPathPrefix = "/v1/keys/"
 	keyQueryPath  = "/v1/key"
 	listPath      = "/v1/keys"
-
-	maxWait = 300 * time.Second
+	changesPath   = "/v1/changes"
 )
 
 var (
 	nativeProtocol = protocol{serveNative, writeNativeError}
 
 	// keylessPaths are the other tenant routes. No admin route is among them, whatever the token.
-	keylessPaths = []string{listPath, "/v1/usage", "/v1/changes"}
+	keylessPaths = []string{listPath, changesPath, "/v1/usage"}
 
 	// A get with one of uncachedHeaders goes to a gateway as it is.
 	uncachedHeaders = []string{"If-Match", "If-None-Match", "Range", attribute.CachedHashHeader, attribute.RenewConfirmationHeader, "X-Server-Timing"}
@@ -133,7 +133,7 @@ func serveNativeRead(c *call, key string, query url.Values) error {
 		ctx, cancel := context.WithCancel(c.ctx)
 		defer cancel()
 		defer context.AfterFunc(c.server.stopping, cancel)()
-		c.ctx, request.Wait = ctx, min(time.Duration(seconds)*time.Second, maxWait)
+		c.ctx, request.Wait = ctx, min(time.Duration(seconds)*time.Second, client.MaxWait)
 	}
 	response, err := forwardRead(c, key, request)
 	if err == nil {
@@ -235,12 +235,9 @@ func writeNativeError(exchange *fasthttp.RequestCtx, err error) {
 	}
 	status, failure := describeFailure(err)
 	encoded, _ := json.Marshal(map[string]*apierror.Error{"error": failure}) // strings always encode
-	exchange.SetStatusCode(status)
+	setFailureStatus(exchange, status)
 	exchange.SetContentType(httpio.JSONContentType)
 	exchange.Response.SetBodyRaw(encoded)
 	setCommonHeaders(&exchange.Response.Header)
 	exchange.Response.Header.Set("X-Certkv-Error", failure.Code)
-	if status == http.StatusServiceUnavailable {
-		exchange.Response.Header.Set("Retry-After", "1")
-	}
 }

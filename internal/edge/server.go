@@ -16,6 +16,7 @@ import (
 	"github.com/maypok86/otter/v2"
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/corvane/certkv/internal/edge/keycache"
@@ -61,6 +62,7 @@ type Server struct {
 	sessions      *otter.Cache[sessionKey, *session]
 	cache         *keycache.Cache
 	slots, memory *fairshare.Pool
+	watchSlots    *semaphore.Weighted
 	metrics       *metrics
 	readClock     func() bootclock.Reading
 	// stopping ends when the shutdown starts. That ends the waits, but no other call.
@@ -71,7 +73,7 @@ type Server struct {
 // New checks options. It opens no connection.
 func New(options Options) (_ *Server, err error) {
 	s := &Server{
-		logger: options.Logger, readClock: bootclock.Read,
+		logger: options.Logger, readClock: bootclock.Read, watchSlots: semaphore.NewWeighted(maxWatchCount),
 		sessions: otter.Must(&otter.Options[sessionKey, *session]{MaximumSize: maxSessionCount}),
 		cache:    keycache.New(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
 		slots:    fairshare.NewPool(maxCallCount), memory: fairshare.NewPool(cmp.Or(options.MemoryBudgetBytes, DefaultMemoryBudgetBytes)),

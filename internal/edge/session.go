@@ -52,6 +52,7 @@ type session struct {
 	isRenewing   atomic.Bool
 	// hasWritten makes gets renew the write deadline, which saves the next write a round trip.
 	hasWritten atomic.Bool
+	watch      watch
 
 	mutex sync.Mutex
 	// fetches has the keys that a get with cache_ttl is reading. Each channel is closed when that ends.

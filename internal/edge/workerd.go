@@ -68,7 +68,7 @@ func writeWorkerdError(exchange *fasthttp.RequestCtx, err error) {
 	if status == http.StatusNotFound || status == http.StatusGone { // workerd would report an absent key.
 		status = http.StatusBadGateway
 	}
-	exchange.SetStatusCode(status)
+	setFailureStatus(exchange, status)
 	exchange.Response.Header.SetStatusMessage(httpio.AppendASCIIJSON(nil, []byte(failure.Message)))
 }
 

@@ -17,6 +17,7 @@ var (
 	ErrNotFound           = errors.New("not found")
 	ErrConflict           = errors.New("conflict")
 	ErrPreconditionFailed = errors.New("precondition failed")
+	ErrCursorExpired      = errors.New("cursor expired")
 	ErrRateLimited        = errors.New("rate limited")
 	ErrUnavailable        = errors.New("unavailable")
 	ErrOutcomeUnknown     = errors.New("outcome unknown")
@@ -74,6 +75,10 @@ func (e *Error) Unwrap() error {
 			return ErrUnavailable
 		}
 		return ErrConflict
+	case http.StatusGone:
+		if e.Code == "cursor_expired" {
+			return ErrCursorExpired
+		}
 	case http.StatusPreconditionFailed:
 		return ErrPreconditionFailed
 	case http.StatusTooManyRequests:

@@ -13,8 +13,10 @@ type Promise string
 // The promises. docs/guarantees.md states each in full.
 const (
 	// PromiseLinearizable: per key, puts, gets, deletes and conditions have one order that respects
-	// real time, and list entries are not stale.
+	// real time, and list entries are not stale. A get may precede its call by the staleness that it permits.
 	PromiseLinearizable Promise = "linearizable"
+	// PromiseHostOrder: a get that permits staleness is not older than what its edge process has answered before.
+	PromiseHostOrder Promise = "no-host-goes-back"
 	// PromiseHashes: returned bytes match their hash, and were put under that key.
 	PromiseHashes Promise = "hashes-match"
 	// PromiseDurable: an acknowledged value is present until it is deleted, replaced or expired.
@@ -110,6 +112,7 @@ func Check(history *History, options Options) Report {
 		check   func(*Verdict)
 	}{
 		{PromiseLinearizable, analyzed.checkLinearizability},
+		{PromiseHostOrder, analyzed.checkHostOrder},
 		{PromiseHashes, analyzed.checkHashes},
 		{PromiseDurable, analyzed.checkDurability},
 		{PromiseCopies, analyzed.checkCopies},

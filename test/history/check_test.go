@@ -41,6 +41,17 @@ func (b *builder) getKey(key, value string, version uint64) *Operation {
 	return b.add(Request{Kind: KindGet, Key: key}, Reply{Outcome: OutcomeOK, Version: version, ReportedHash: sumText(value), ValueHash: sumText(value)})
 }
 
+// getCached takes an empty value for an absent key. Its host is not that of the other operations, unless isSameHost.
+func (b *builder) getCached(value string, isSameHost bool) {
+	reply := Reply{Outcome: OutcomeOK, ValueHash: sumText(value), Version: map[string]uint64{"a": 1, "b": 2}[value]}
+	if value == "" {
+		reply = Reply{Outcome: OutcomeNotFound}
+	}
+	if get := b.add(Request{Kind: KindGet, Key: "k", CacheTTLSeconds: 10}, reply); !isSameHost {
+		get.Attempts[0].Endpoint = "other host"
+	}
+}
+
 func (b *builder) getAbsentKey(key string) {
 	b.add(Request{Kind: KindGet, Key: key}, Reply{Outcome: OutcomeNotFound})
 }
@@ -133,6 +144,15 @@ func TestCheckAcceptsLegalHistories(t *testing.T) {
 			b.getKey("k", "b", 2)
 			put.Attempts[0].Return = b.now
 		},
+		"another host is stale within its bound": func(b *builder) {
+			b.putKey("k", "a", 1)
+			b.putKey("k", "b", 2)
+			b.deleteKey("k", OutcomeOK)
+			b.now += 9 * time.Second
+			for _, value := range []string{"", "a", "a", "b", ""} {
+				b.getCached(value, false)
+			}
+		},
 		"punctual expiry": func(b *builder) {
 			b.putKey("k", "a", 1).TTLSeconds = 5
 			b.now += 4 * time.Second
@@ -179,6 +199,19 @@ type plantedCase struct {
 // Each case follows a put of "a" with version 1 under the key "k".
 var plantedCases = []plantedCase{
 	{"stale read", PromiseLinearizable, func(b *builder) { b.putKey("k", "b", 2); b.getKey("k", "a", 1) }},
+	{"stale beyond its bound", PromiseLinearizable, func(b *builder) { b.putKey("k", "b", 2); b.now += 10 * time.Second; b.getCached("a", false) }},
+	{"absent beyond its bound", PromiseDurable, func(b *builder) { b.now += 10 * time.Second; b.getCached("", false) }},
+	{"cache prolongs a value", PromiseExpiry, func(b *builder) { b.putKey("k", "b", 2).TTLSeconds = 1; b.now += 5 * time.Second; b.getCached("b", false) }},
+	{"host misses its own put", PromiseHostOrder, func(b *builder) { b.putKey("k", "b", 2); b.getCached("a", true) }},
+	{"host misses its own first put", PromiseHostOrder, func(b *builder) { b.getCached("", true) }},
+	{"host misses its own delete", PromiseHostOrder, func(b *builder) { b.deleteKey("k", OutcomeOK); b.getCached("a", true) }},
+	{"host goes back to an older value", PromiseHostOrder, func(b *builder) { b.putKey("k", "b", 2); b.getCached("b", false); b.getCached("a", false) }},
+	{"host revives a key", PromiseHostOrder, func(b *builder) {
+		b.deleteKey("k", OutcomeOK)
+		for _, value := range []string{"a", "", "a"} {
+			b.getCached(value, false)
+		}
+	}},
 	{"range of another value", PromiseHashes, func(b *builder) {
 		b.putKey("k", "b", 2).SuffixHash = sumText("suffix of b")
 		get := b.getKey("k", "b", 2)

@@ -103,7 +103,8 @@ func (a *analysis) checkExpiry(verdict *Verdict) {
 			verdict.expect(hasExpiry == (put.getTTL() != 0), "%s\nis restored with HasExpiry=%t in\n%s", put.operation, hasExpiry, observed.operation)
 		}
 		if put != nil && put.getTTL() != 0 && put.isCommittedPut() {
-			verdict.expect(observed.call <= put.end+put.getTTL()+lateTolerance, "%s\nis returned after its expiry by\n%s", put.operation, observed.operation)
+			sentAt := observed.call + observed.operation.getStaleness() // No cache may prolong a value's life.
+			verdict.expect(sentAt <= put.end+put.getTTL()+lateTolerance, "%s\nis returned after its expiry by\n%s", put.operation, observed.operation)
 		}
 	}
 	for _, key := range a.sortedKeys {

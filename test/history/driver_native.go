@@ -39,7 +39,7 @@ func (NativeDriver) EncodeRequest(request *Request, value []byte) HTTPRequest {
 	if request.SourceKey != "" {
 		encoded.Method, encoded.Body = http.MethodPost, nil
 	}
-	if query := encodeWriteQuery(request); query != "" {
+	if query := encodeKeyQuery(request); query != "" {
 		encoded.Target += "?" + query
 	}
 	if request.IfMatchVersion != 0 {
@@ -54,10 +54,13 @@ func (NativeDriver) EncodeRequest(request *Request, value []byte) HTTPRequest {
 	return encoded
 }
 
-func encodeWriteQuery(request *Request) string {
+func encodeKeyQuery(request *Request) string {
 	query := url.Values{}
 	if request.TTLSeconds != 0 {
 		query.Set("ttl", strconv.Itoa(request.TTLSeconds))
+	}
+	if request.CacheTTLSeconds != 0 {
+		query.Set("cache_ttl", strconv.Itoa(request.CacheTTLSeconds))
 	}
 	if request.IsByHash {
 		query.Set("from_hash", request.Hash.String())

@@ -101,6 +101,8 @@ type Request struct {
 	Cursor         string `json:",omitzero"`
 	Limit          int    `json:",omitzero"`
 	Form           Form   `json:",omitzero"`
+	// CacheTTLSeconds is the staleness that a get permits. Only an edge process takes it.
+	CacheTTLSeconds int `json:",omitzero"`
 	// SuffixHash is the hash of a put's bytes from suffixOffset, if the workload reads ranges.
 	SuffixHash Hash `json:",omitzero"`
 	// Range is the Range header of a FormStream get, or empty for the whole value.
@@ -148,6 +150,8 @@ type Reply struct {
 	HasExpiry         bool `json:",omitzero"`
 	// TruncatedHash is the stated hash of a value whose response the server ended early.
 	TruncatedHash Hash `json:",omitzero"`
+	// IsCacheHit marks a get that an edge process has answered by itself.
+	IsCacheHit bool `json:",omitzero"`
 	// IsMalformed marks a reply that the API does not allow for a valid request.
 	IsMalformed bool `json:",omitzero"`
 }
@@ -194,11 +198,14 @@ func (r *Request) isWrite() bool {
 	return r.Kind == KindPut || r.Kind == KindDelete || r.Kind == KindRenew
 }
 
-// GetResult merges the attempts. A write lasts from its first attempt to its first definite reply;
-// a read is its last attempt.
+func (r *Request) getStaleness() time.Duration { return time.Duration(r.CacheTTLSeconds) * time.Second }
+
+// GetResult merges the attempts. A write lasts from its first attempt to its first definite reply. A read is its last
+// attempt, and starts earlier by the staleness that it permits, so that every check also verifies that bound.
 func (o *Operation) GetResult() Attempt {
 	result := o.Attempts[len(o.Attempts)-1]
 	if !o.isWrite() {
+		result.Call -= o.getStaleness()
 		return result
 	}
 	for _, attempt := range o.Attempts {
@@ -231,6 +238,7 @@ func (o *Operation) String() string {
 	appendIf(o.IsByHash, " by-hash=%t", true)
 	appendIf(o.BackupID != "", " backup=%s", o.BackupID)
 	appendIf(o.TTLSeconds != 0, " ttl=%d", o.TTLSeconds)
+	appendIf(o.CacheTTLSeconds != 0, " cache-ttl=%d", o.CacheTTLSeconds)
 	appendIf(o.IfMatchVersion != 0, " if-match=%d", o.IfMatchVersion)
 	appendIf(o.IfAbsent, " if-none-match=%s", "*")
 	appendIf(o.IdempotencyKey != "", " idempotency-key=%s", o.IdempotencyKey)

@@ -21,6 +21,7 @@ type Recorder struct {
 
 	mutex     sync.Mutex
 	endpoints []string
+	usesEdges bool
 	history   History
 	entries   entryTable
 }
@@ -57,6 +58,9 @@ func (r *Recorder) SetEndpoints(endpoints []string) {
 	defer r.mutex.Unlock()
 	r.endpoints = endpoints
 }
+
+// UseEdges is SetEndpoints for edge processes, before the first request. They have no admin route, so locates go to the gateways.
+func (r *Recorder) UseEdges(endpoints []string) { r.endpoints, r.usesEdges = endpoints, true }
 
 func (r *Recorder) chooseEndpoint() string {
 	r.mutex.Lock()
@@ -111,6 +115,9 @@ func newOperation(request Request, value []byte) *Operation {
 }
 
 func (r *Recorder) sendAttempt(endpoint string, operation *Operation, value []byte) Reply {
+	if r.usesEdges && operation.Kind == KindLocate {
+		endpoint = r.admin.Endpoints[rand.IntN(len(r.admin.Endpoints))]
+	}
 	encoded, token, decode := r.encodeRequest(&operation.Request, value)
 	attempt, result := r.sendEncoded(endpoint, token, &operation.Request, encoded, decode)
 	if operation.Form == FormStream && result.status/100 == 2 {
@@ -134,6 +141,7 @@ func (r *Recorder) sendEncoded(endpoint, token string, request *Request, encoded
 	result := sendHTTP(ctx, r.admin.HTTPClient, endpoint, token, encoded)
 	attempt.Return, attempt.Timing = r.GetTime(), result.timing
 	attempt.Reply = classifyExchange(request, result, func(reply *Reply) error { return decode(result.header, result.body, reply) })
+	attempt.IsCacheHit = result.header.Get("X-Cache-Status") == "HIT" || result.header.Get("CF-Cache-Status") == "HIT"
 	return attempt, result
 }
 

@@ -20,6 +20,8 @@ type task struct {
 	recorder *Recorder
 	tenant   *tenantState
 	random   *rand.Rand
+	// needsLatest keeps the task's gets linearizable.
+	needsLatest bool
 }
 
 func (t *task) runTask(ctx context.Context) {
@@ -55,6 +57,8 @@ func (t *task) getKey(key string) Attempt {
 	request := Request{Kind: KindGet, Tenant: t.tenant.name, Key: key}
 	if t.workload.HasPartialGets && t.random.IntN(4) == 0 {
 		request.Form = []Form{FormHead, FormSuffix}[t.random.IntN(2)]
+	} else if t.workload.CachedGetPercent > 0 && !t.needsLatest && t.random.IntN(100) < t.workload.CachedGetPercent {
+		request.CacheTTLSeconds = []int{1, 2, 60}[t.random.IntN(3)]
 	}
 	return t.recorder.Send("", request, nil).GetResult()
 }

@@ -63,6 +63,7 @@ func (t *task) copyValue(ctx context.Context) {
 // followRenewals extends and shortens the TTL of a key, and reads it in between. No other task uses the key.
 func (t *task) followRenewals(ctx context.Context) {
 	key := t.tenant.createKey(t.random, "renew")
+	t.needsLatest = true // checkRenewals replays the gets in their order.
 	if t.writeKey(ctx, Request{Kind: KindPut, Key: key, TTLSeconds: 3}, t.makeUniqueValue()).Outcome != OutcomeOK {
 		return
 	}

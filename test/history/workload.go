@@ -33,6 +33,8 @@ type Workload struct {
 	HasPartialGets bool
 	// HasNativeTasks adds copies, puts by hash, renewals, prefix deletes and streams, which only the native API has.
 	HasNativeTasks bool
+	// CachedGetPercent is the share of the whole gets that permit staleness. It needs edge processes.
+	CachedGetPercent int
 	// WideSizePercent is the share of values whose size is log-uniform from 2 KiB to 8 MiB, 1 MiB on average.
 	WideSizePercent int
 

@@ -39,7 +39,7 @@ func RequireFullSuite(t *testing.T) {
 }
 
 // FindModuleDirectory returns the directory that holds go.mod.
-func FindModuleDirectory(t *testing.T) string {
+func FindModuleDirectory(t testing.TB) string {
 	output, err := exec.Command("go", "env", "GOMOD").Output()
 	require.NoError(t, err)
 	return filepath.Dir(strings.TrimSpace(string(output)))
@@ -55,7 +55,7 @@ func BuildBinary(moduleDirectory, outputPath string, flags ...string) error {
 	return nil
 }
 
-func getBinary(t *testing.T) string {
+func getBinary(t testing.TB) string {
 	if path := os.Getenv(BinaryVariable); path != "" {
 		return path
 	}

@@ -44,7 +44,7 @@ type Cluster struct {
 	// OnEvent is told of each fault just before it is injected.
 	OnEvent func(description string)
 
-	t            *testing.T
+	t            testing.TB
 	launcher     *localcluster.Cluster
 	stoppedNodes map[string]bool
 	// loopImages maps a node's name to the image of its file system.
@@ -53,7 +53,7 @@ type Cluster struct {
 }
 
 // Start starts a cluster with 3 gateways and otherwise default options, as changed by edits.
-func Start(t *testing.T, edits ...func(*Options)) *Cluster {
+func Start(t testing.TB, edits ...func(*Options)) *Cluster {
 	options := localcluster.DefaultOptions()
 	options.GatewayCount, options.Port = 3, ReservePorts(t)
 	for _, edit := range edits {
@@ -76,7 +76,7 @@ func Start(t *testing.T, edits ...func(*Options)) *Cluster {
 
 // ReservePorts returns the first port of a block that no other test uses. A listener on the block's
 // last port is the lock. Nodes use only ports at the offsets 0 to 19 and 100, and edge processes those from 110.
-func ReservePorts(t *testing.T) int {
+func ReservePorts(t testing.TB) int {
 	const firstPort, blockSize, blockCount = 23000, 200, 35
 	for _, blockIndex := range rand.Perm(blockCount) {
 		port := firstPort + blockIndex*blockSize

@@ -22,17 +22,23 @@ func (c *Cluster) DelayNodes(roundTrip time.Duration, names ...string) {
 	requireIsolatedTools(c.t, "nft")
 	for _, name := range names {
 		node := c.GetNode(name)
-		listener, err := net.Listen("tcp", net.JoinHostPort(node.GetHost(), "0"))
-		require.NoError(c.t, err)
-		c.t.Cleanup(func() { _ = listener.Close() })
-		go serveDelayProxy(listener, node.Address, roundTrip/2)
-		require.NoError(c.t, c.launcher.SetArguments(name, append(node.Arguments, "--advertise", listener.Addr().String())...))
+		require.NoError(c.t, c.launcher.SetArguments(name, append(node.Arguments, "--advertise", c.StartDelayProxy(roundTrip, name))...))
 		c.StopNodes(name)
 		c.rejectDirectConnections(name)
 		c.WaitUntilSuspected(name)
 		c.StartNodes(name)
 		c.WaitUntilHealthy()
 	}
+}
+
+// StartDelayProxy returns an address that leads to the named node, with roundTrip added.
+func (c *Cluster) StartDelayProxy(roundTrip time.Duration, name string) string {
+	node := c.GetNode(name)
+	listener, err := net.Listen("tcp", net.JoinHostPort(node.GetHost(), "0"))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = listener.Close() })
+	go serveDelayProxy(listener, node.Address, roundTrip/2)
+	return listener.Addr().String()
 }
 
 // rejectDirectConnections closes the named node's listen address to all nodes. They would otherwise bypass

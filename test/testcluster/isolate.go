@@ -83,7 +83,7 @@ func newIsolatedCommand(arguments ...string) *exec.Cmd {
 }
 
 // requireIsolatedTools skips the test unless it has its own namespaces and the named programs.
-func requireIsolatedTools(t *testing.T, programs ...string) {
+func requireIsolatedTools(t testing.TB, programs ...string) {
 	if !isIsolated() {
 		t.Skip("needs network and mount namespaces (unshare and ip)")
 	}
@@ -94,7 +94,7 @@ func requireIsolatedTools(t *testing.T, programs ...string) {
 	}
 }
 
-func runCommand(t *testing.T, program string, arguments ...string) {
+func runCommand(t testing.TB, program string, arguments ...string) {
 	t.Helper()
 	output, err := exec.Command(program, arguments...).CombinedOutput()
 	require.NoError(t, err, "%s %v: %s", program, arguments, output)
