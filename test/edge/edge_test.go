@@ -80,7 +80,7 @@ func (h *host) countConnections(t testing.TB) (count int) {
 	const stateEstablished = 1
 	system, err := procfs.NewDefaultFS()
 	require.NoError(t, err)
-	sockets, err := system.NetTCP()
+	sockets, err := system.NetTCP() //nolint:staticcheck // Its successor is another module.
 	require.NoError(t, err)
 	sourceIP, ports := h.GetNode("edge-0").SourceIP, map[string]bool{}
 	for _, endpoint := range h.Admin.Endpoints {

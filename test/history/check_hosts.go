@@ -54,9 +54,9 @@ func (a *analysis) findNewerStep(key *keyHistory, get hostStep, earlier []hostSt
 	}
 	for _, candidate := range earlier {
 		var isNewer bool
-		switch returned, other := get.shown, candidate.shown; {
-		case returned == other:
-		case returned == nil:
+		switch returned, other := get.shown, candidate.shown; returned {
+		case other:
+		case nil:
 			isNewer = !slices.ContainsFunc(key.removals, func(removal *step) bool {
 				return removal.end >= other.call && removal.call+max(0, removal.getTTL()-a.options.getEarlyExpiryTolerance()) <= get.returned
 			})

@@ -201,7 +201,11 @@ var plantedCases = []plantedCase{
 	{"stale read", PromiseLinearizable, func(b *builder) { b.putKey("k", "b", 2); b.getKey("k", "a", 1) }},
 	{"stale beyond its bound", PromiseLinearizable, func(b *builder) { b.putKey("k", "b", 2); b.now += 10 * time.Second; b.getCached("a", false) }},
 	{"absent beyond its bound", PromiseDurable, func(b *builder) { b.now += 10 * time.Second; b.getCached("", false) }},
-	{"cache prolongs a value", PromiseExpiry, func(b *builder) { b.putKey("k", "b", 2).TTLSeconds = 1; b.now += 5 * time.Second; b.getCached("b", false) }},
+	{"cache prolongs a value", PromiseExpiry, func(b *builder) {
+		b.putKey("k", "b", 2).TTLSeconds = 1
+		b.now += 5 * time.Second
+		b.getCached("b", false)
+	}},
 	{"host misses its own put", PromiseHostOrder, func(b *builder) { b.putKey("k", "b", 2); b.getCached("a", true) }},
 	{"host misses its own first put", PromiseHostOrder, func(b *builder) { b.getCached("", true) }},
 	{"host misses its own delete", PromiseHostOrder, func(b *builder) { b.deleteKey("k", OutcomeOK); b.getCached("a", true) }},

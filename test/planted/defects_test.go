@@ -23,6 +23,16 @@ var omitRecordPrefix = substitution{"storage/segment/format.go", "if hasPrefixes
 
 var defects = []defect{
 	{
+		name: "edge process ignores cache_ttl", scenario: "TestWorkersKeepTheirGuaranteesThroughEdgeProcesses",
+		expected:      []history.Promise{history.PromiseLinearizable},
+		substitutions: []substitution{{"edge/keycache/cache.go", " && age < maxAge", ""}},
+	},
+	{
+		name: "edge process misses its own writes", scenario: "TestWorkersKeepTheirGuaranteesThroughEdgeProcesses",
+		expected:      []history.Promise{history.PromiseHostOrder},
+		substitutions: []substitution{{"edge/write.go", "defer c.server.invalidateKey(session.getCacheKey(key))", ""}},
+	},
+	{
 		name: "one node omits references", scenario: "TestCollectionWithLongPauses",
 		substitutions: []substitution{omitReferences, preferDamagedNode},
 	},

@@ -16,6 +16,18 @@ var removedSafeguards = []struct {
 	removal                     substitution
 }{
 	{
+		"order of overlapping replies", "edge/keycache", "TestFreshItemIsNeverOlderThanAFinishedCall",
+		substitution{"edge/keycache/cache.go", "if ticket.sequence < current.repliedAt {", "if false {"},
+	},
+	{
+		"floor of an evicted key", "edge/keycache", "TestFreshItemIsNeverOlderThanAFinishedCall",
+		substitution{"edge/keycache/cache.go", "max(*evictedFloor, evicted.repliedAt)", "max(*evictedFloor, 0)"},
+	},
+	{
+		"confirmation of a token at the edge", "edge", "TestHitNeedsTheTokensConfirmation",
+		substitution{"edge/get.go", "!isFresh || confirmedTime <= 0", "!isFresh"},
+	},
+	{
 		"comparison with the committed log", "control/consensus", "TestConflictHaltsTheGroupUntilOneHistoryIsDeclaredLost",
 		substitution{"control/consensus/protocol/node.go", "if n.contradictsCommittedLog(m) {", "if false {"},
 	},
