@@ -92,6 +92,8 @@ func newGetCommand() *cobra.Command {
 		return display.WriteValue(call.command.OutOrStdout(), item.Value)
 	})
 	command.Flags().StringVarP(&path, "output", "o", "", "file to write the value to")
+	command.Flags().Uint64Var(&options.IfNotVersion, "if-not-version", 0, "fail if the key has this version")
+	command.Flags().Var((*timeToLive)(&options.Wait), "wait", "wait this long, up to 5m, until the key exists or no longer has --if-not-version")
 	command.Flags().Var((*byteSize)(&options.Offset), "offset", "first byte to read")
 	command.Flags().Var((*byteSize)(&options.Length), "length", "number of bytes to read (default: the rest)")
 	for _, name := range []string{"output", "offset", "length"} {

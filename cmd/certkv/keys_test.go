@@ -28,6 +28,7 @@ func TestKeysOnRealCluster(t *testing.T) {
 	checkUnusualKeys(t, tenant)
 	checkConditionsAndRanges(t, tenant)
 	checkKeyCommands(t, sh)
+	checkWaitsAndChanges(t, sh, tenant)
 	checkExportRoundTrip(t, sh, tenant)
 }
 

@@ -40,7 +40,7 @@ func getExitStatus(err error) int {
 		return 6 // The units in deploy/ name it in RestartPreventExitStatus.
 	case errors.Is(err, client.ErrOutcomeUnknown), errors.Is(err, errResultLost):
 		return 5
-	case errors.Is(err, client.ErrPreconditionFailed):
+	case errors.Is(err, client.ErrPreconditionFailed), errors.Is(err, client.ErrNotModified):
 		return 4
 	case errors.Is(err, client.ErrNotFound):
 		return 3
@@ -55,7 +55,7 @@ func newRootCommand(arguments []string) *cobra.Command {
 		SilenceUsage: true, SilenceErrors: true, PersistentPreRunE: refuseEmptyFlags,
 	}
 	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newCopyKeyCommand(), newRenewExpiryCommand(), newDeleteCommand(), newDeletePrefixCommand(),
-		newListCommand(),
+		newListCommand(), newWatchCommand(),
 		newUsageCommand(), newImportCommand(), newExportCommand())
 	if selected, _, _ := root.Find(arguments); selected != root {
 		return root

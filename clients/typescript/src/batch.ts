@@ -35,8 +35,13 @@ export class Batcher {
     this.#fetch = sendRequest;
   }
 
+  /** Sends a request that no batch may carry, and that later ones must not wait for. */
+  sendDirectly(target: string, attempt: Attempt): Promise<Response> {
+    return this.#fetch(this.#endpoint + target, attempt);
+  }
+
   async sendAttempt(target: string, attempt: Attempt, reportProgress: () => void): Promise<Response> {
-    const sendDirectly = () => this.#fetch(this.#endpoint + target, attempt);
+    const sendDirectly = () => this.sendDirectly(target, attempt);
     if (this.#inFlightCount < MAX_DIRECT_REQUESTS) {
       return this.#countInFlight(sendDirectly);
     }

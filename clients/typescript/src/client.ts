@@ -4,9 +4,10 @@ import { computeHash } from "./hash.js";
 import { buildGetHeaders, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Resumption } from "./resume.js";
 import { isAbsence, Transport } from "./transport.js";
-import type { ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Usage, Value, WriteOptions, WriteResult } from "./types.js";
+import type { ChangeOptions, ChangePage, ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
+const MAX_WAIT_SECONDS = 300;
 /** Each deleted key counts as a request. One deletion uses at most this much of the tenant's rate limit, so that the next request's retries outlast its charge. */
 const MAX_CHARGE_SECONDS = 10;
 
@@ -30,6 +31,12 @@ interface ListPageJson<Metadata> {
   cursor: string | null;
 }
 
+interface ChangePageJson {
+  changes: { key: string; version: string; is_deleted: boolean }[];
+  cursor: string;
+  has_more: boolean;
+}
+
 /** A client for one tenant. Calls may run concurrently. */
 export class Client {
   readonly #transport: Transport;
@@ -43,7 +50,8 @@ export class Client {
     const resumption = new Resumption();
     const result = await this.#transport.sendCall<Entry<Metadata> | null | NotModifiedError>({
       method: "GET",
-      target: buildKeyTarget(key),
+      target: buildKeyTarget(key, { wait: options.waitSeconds }),
+      waitSeconds: options.waitSeconds,
       headers: buildGetHeaders(options),
       resumption,
       signal: options.signal,
@@ -174,6 +182,28 @@ export class Client {
       return { keys: page.keys.map((item) => ({ key: item.key, ...parsePutResult(item), metadata: item.metadata ?? null })), ...(page.prefixes && { prefixes: page.prefixes }), cursor: page.cursor ?? null };
     };
     return this.#transport.sendCall({ method: "GET", target: `/v1/keys?${query}`, signal, readResponse });
+  }
+
+  /** Returns the next changes. An ApiError with the code cursor_expired asks for a new cursor, and then a list. */
+  async getChanges(options: ChangeOptions = {}): Promise<ChangePage> {
+    const { prefix, cursor, waitSeconds, pageSize, signal } = options;
+    const readResponse = async (response: Response) => {
+      const page = (await response.json()) as ChangePageJson;
+      return { changes: page.changes.map(({ key, version, is_deleted }) => ({ key, version, isDeleted: is_deleted })), cursor: page.cursor, hasMore: page.has_more };
+    };
+    const target = `/v1/changes?${buildQuery({ prefix, cursor, wait: waitSeconds, limit: pageSize })}`;
+    return this.#transport.sendCall({ method: "GET", target, waitSeconds, signal, readResponse });
+  }
+
+  /** Yields each page with changes after the cursor, or from now on without one. */
+  async *followChanges(options: Omit<ChangeOptions, "waitSeconds"> = {}): AsyncGenerator<ChangePage, never> {
+    for (const next = { ...options, waitSeconds: MAX_WAIT_SECONDS }; ; ) {
+      const page = await this.getChanges(next);
+      if (page.changes.length > 0) {
+        yield page;
+      }
+      next.cursor = page.cursor;
+    }
   }
 
   /** Returns what the tenant stores, and its limits. */

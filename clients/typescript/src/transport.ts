@@ -34,6 +34,8 @@ export interface Call<Result> {
   signal?: AbortSignal | undefined;
   /** Makes a write the repetition of an earlier call. */
   retryToken?: string | undefined;
+  /** The time for which the gateway may hold a read back. It extends the timeouts. */
+  waitSeconds?: number | undefined;
   resumption?: Resumption;
   /** Returns the result for a 404 of the store. Without it, 404 is an error. */
   handleAbsent?: () => Result;
@@ -84,7 +86,7 @@ export class Transport {
     } else if (idempotencyKey !== null) {
       headers.set(DEADLINE_HEADER, await this.#chooseDeadline(call));
     }
-    if (this.#attemptTimeoutMs < GATEWAY_TIMEOUT_MS) {
+    if (this.#attemptTimeoutMs < GATEWAY_TIMEOUT_MS && !call.waitSeconds) {
       headers.set("X-Timeout-Ms", String(Math.ceil(this.#attemptTimeoutMs)));
     }
     this.#retryBudget.recordCall();
@@ -99,8 +101,8 @@ export class Transport {
         return await this.#sendWithDeadline(() => this.#sendAttempt(call, headers, rank, attempt), headers, mayHaveTakenEffect);
       } catch (error) {
         call.signal?.throwIfAborted();
-        // A download has no time limit while it progresses.
-        if (call.resumption?.maxLength !== receivedLength) {
+        // A download has no time limit while it progresses, and a wait may outlast the retry timeout.
+        if (call.resumption?.maxLength !== receivedLength || (call.waitSeconds && attemptCount === 1)) {
           deadline = performance.now() + this.#retryTimeoutMs;
         }
         mayHaveTakenEffect ||= !isRefusal(error);
@@ -178,7 +180,7 @@ export class Transport {
     call.signal?.throwIfAborted();
     const controller = new AbortController();
     const abortAttempt = () => controller.abort(call.signal?.reason ?? new Error(`no answer within ${this.#attemptTimeoutMs} ms`));
-    let timer = setTimeout(abortAttempt, this.#attemptTimeoutMs);
+    let timer = setTimeout(abortAttempt, Math.min(this.#attemptTimeoutMs + 1000 * Math.max(call.waitSeconds || 0, 0), MAX_TIMER_MS));
     const reportProgress = () => {
       clearTimeout(timer);
       timer = setTimeout(abortAttempt, this.#attemptTimeoutMs);
@@ -188,7 +190,8 @@ export class Transport {
       const attemptHeaders = this.#deadlines.requestRenewal(headers);
       this.#gateways.requestRenewal(attemptHeaders);
       const init: Attempt = { method: call.method, headers: attemptHeaders, body: call.body ?? null, redirect: "manual", signal: controller.signal };
-      const response = await this.#batchers[this.#gateways.getEndpointIndex(rank)]!.sendAttempt(call.target, init, reportProgress);
+      const batcher = this.#batchers[this.#gateways.getEndpointIndex(rank)]!;
+      const response = await (call.waitSeconds === undefined ? batcher.sendAttempt(call.target, init, reportProgress) : batcher.sendDirectly(call.target, init));
       checkSender(response);
       this.#deadlines.recordResponse(response.headers);
       this.#gateways.recordResponse(response.headers);

@@ -21,6 +21,8 @@ export interface RequestOptions {
 export interface GetOptions extends RequestOptions {
   /** Throws NotModifiedError if the key has this version. */
   ifNotVersion?: string;
+  /** Waits up to this long, at most 300, until the key no longer has `ifNotVersion`, or without that until it exists. */
+  waitSeconds?: number;
   /** The first byte to read. The client cannot verify a range; the gateway verifies the whole value first. */
   offset?: number;
   /** The most bytes to read, 1 or more. Default: the rest. */
@@ -109,4 +111,29 @@ export interface Usage {
   valueBytes: number;
   quotaBytes: number;
   requestsPerSecond: number;
+}
+
+export interface ChangeOptions extends RequestOptions {
+  prefix?: string;
+  /** From a page with the same prefix. Without it, the page has only the current cursor. */
+  cursor?: string;
+  /** How long to wait if there is no change yet, at most 300. */
+  waitSeconds?: number;
+  /** 1 to 1,000, which is the default. */
+  pageSize?: number;
+}
+
+export interface Change {
+  key: string;
+  /** The new version, or the removed one if `isDeleted`. */
+  version: string;
+  isDeleted: boolean;
+}
+
+export interface ChangePage {
+  /** The changes of each key are in order. */
+  changes: Change[];
+  /** Follows these changes. It lasts at least 60 s, unless its keys move. */
+  cursor: string;
+  hasMore: boolean;
 }

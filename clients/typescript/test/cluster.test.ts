@@ -234,3 +234,18 @@ test("a key expires", { timeout: 60_000 }, async (context) => {
   }
   assert.ok(Date.now() >= expiresAt!.getTime());
 });
+
+test("concurrent waits end with a put, which the changes report", async () => {
+  const client = await createTenantClient();
+  const { cursor } = await client.getChanges({ prefix: "k" });
+  const waits = Array.from({ length: 8 }, () => client.getText("key", { waitSeconds: 60 }));
+  const pages = client.followChanges({ prefix: "k", cursor });
+  const firstPage = pages.next();
+  await sleepFor(100);
+  const { version } = await client.put("key", "value");
+  assert.deepEqual(await Promise.all(waits), Array(8).fill("value"));
+  assert.deepEqual((await firstPage).value.changes, [{ key: "key", version, isDeleted: false }]);
+  await assert.rejects(client.get("key", { ifNotVersion: version, waitSeconds: 1 }), NotModifiedError);
+  await client.delete("key");
+  assert.deepEqual((await pages.next()).value.changes, [{ key: "key", version, isDeleted: true }]);
+});
