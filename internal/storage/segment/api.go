@@ -1,8 +1,8 @@
 // Package segment stores immutable bodies, named by their storage ids, in one directory.
 //
 // Small bodies are appended to segment files in group commits, and each large body has a file of
-// its own. An in-memory index holds only durable copies. The package starts no goroutine and no
-// timer of its own: all work runs on the calling goroutines. Every method is safe for concurrent use.
+// its own. An in-memory index holds only durable copies. The package starts no timer, and with an
+// injected file system no goroutine. Every method is safe for concurrent use.
 //
 // Deletions are not logged. A deleted copy whose segment has not been compacted reappears after a
 // restart, and the caller deletes it again. In exchange, no deletion can remove a later copy.

@@ -67,6 +67,28 @@ func (x *index) getBucket(table *shard, id *body.StorageID) *uint32 {
 	return &table.buckets[number]
 }
 
+// shardCounts has a number of entries for each shard.
+type shardCounts [1 << shardPrefixLength]uint32
+
+func (c *shardCounts) addEntries(entries []entry) {
+	for index := range entries {
+		c[getShardKey(&entries[index].id)]++
+	}
+}
+
+// reserveBuckets gives an empty index the buckets for the sum of allCounts.
+func (x *index) reserveBuckets(allCounts []shardCounts) {
+	for shardKey := range x.shards {
+		var count uint32
+		for index := range allCounts {
+			count += allCounts[index][shardKey]
+		}
+		if count > 0 {
+			x.shards[shardKey].buckets = make([]uint32, count)
+		}
+	}
+}
+
 // findLink returns the link that holds the slot number of id, or the 0 that ends its chain.
 func (x *index) findLink(table *shard, id *body.StorageID) *uint32 {
 	link := x.getBucket(table, id)

@@ -103,6 +103,9 @@ func (s *Store) loadDirectory() error {
 		return err
 	}
 	s.directIO = s.probeDirectIO()
+	if s.options.FS == vfs.Default { // An injected file system gets its calls in a reproducible order.
+		s.preloadFooters(names)
+	}
 	var scratch []entry
 	for _, name := range names {
 		if fileID, valid := parseSegmentName(name); valid {
