@@ -2,19 +2,13 @@ package bodycache
 
 import "github.com/corvane/certkv/internal/cluster/body"
 
-const (
-	// MaxWholeSize is the size up to which a body is one piece.
-	MaxWholeSize = 1 << 20
-	pieceSize    = MaxWholeSize / 2
-)
+// MaxWholeSize is the size of a piece, and so the size up to which a body is one piece.
+const MaxWholeSize = 1 << 20
 
 // FindPiece returns the piece that contains offset, in a body of size bytes. A body is fetched and cached by piece.
 func FindPiece(size, offset int) body.Range {
-	if size <= MaxWholeSize {
-		return body.Range{End: size}
-	}
-	start := offset / pieceSize * pieceSize
-	return body.Range{Start: start, End: min(start+pieceSize, size)}
+	start := offset / MaxWholeSize * MaxWholeSize
+	return body.Range{Start: start, End: min(start+MaxWholeSize, size)}
 }
 
 // Key names a piece of a body, or a part of one piece.

@@ -20,7 +20,7 @@ import (
 const (
 	// A larger value is never in memory whole while the gateway waits for a client.
 	maxUnstreamedBytes = 128 << 10
-	maxWindowBytes     = bodycache.MaxWholeSize
+	maxWindowBytes     = maxWindowPieces * bodycache.MaxWholeSize
 	maxWindowPieces    = 2
 	// A client is slow if a write takes slowWriteTimeout. It then gets slowByteCount bytes one chunk at a time, which
 	// is more than a socket buffer accepts at once.
@@ -44,6 +44,7 @@ type Download struct {
 
 	isWide      bool
 	windowLease fairshare.Lease
+	pipeline    pipeline
 	wideOffset  int // from which the window may be wide
 	// keepsWindow is set if the window may be the last copy of the rest. A slow client then has it to the end.
 	keepsWindow bool
@@ -201,7 +202,7 @@ func (d *Download) fillWindow() (err error) {
 		d.windowLease, err = r.service.scheduler.TryReserveMemory(r.request.Tenant.ID, min(size, maxWindowBytes)-body.ChunkSize)
 		d.isWide = err == nil
 	}
-	for len(d.window) == 0 || d.isWide && len(d.window) < maxWindowPieces {
+	for len(d.window) == 0 || d.isWide && len(d.window) < d.pipeline.getMaxPieceCount() {
 		next := d.remaining
 		if len(d.window) > 0 {
 			next.Start = d.window[len(d.window)-1].End
@@ -246,9 +247,13 @@ func (d *Download) addPiece(selected body.Range) error {
 
 func (d *Download) advance(count int) {
 	d.remaining.Start += count
-	if d.remaining.Start >= min(d.window[0].End, d.remaining.End) {
-		d.releaseFirstPiece()
+	if d.remaining.Start < min(d.window[0].End, d.remaining.End) {
+		return
 	}
+	if loaded := d.window[0].loaded; loaded != nil && d.pipeline.recordFetch(loaded.startedAt, loaded.finishedAt) {
+		d.deepenWindow()
+	}
+	d.releaseFirstPiece()
 }
 
 func (d *Download) releaseFirstPiece() {
@@ -263,6 +268,7 @@ func (d *Download) releaseWindow() {
 		d.releaseFirstPiece()
 	}
 	d.windowLease.Release()
+	d.releaseDeepWindow()
 	if d.keepsWindow {
 		d.reader.service.keptWindows.Release(1)
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,7 +127,7 @@ func TestDownloadSendsNoUnverifiedByte(t *testing.T) {
 }
 
 func TestDownloadAfterAFaultInMidStream(t *testing.T) {
-	value := fakecluster.MakeRandomValue(6 << 20)
+	value := fakecluster.MakeRandomValue(12 << 20) // The fault precedes the last fetch, also with a deep window.
 	overwriteKey := func(c *fakeCluster) {
 		newer := fakecluster.NewHead(2, string(make([]byte, len(value))))
 		c.Bodies[4][body.Hash(newer.Hash)] = make([]byte, len(value))
@@ -161,6 +162,47 @@ func TestDownloadAfterAFaultInMidStream(t *testing.T) {
 		require.Equal(t, testCase.isComplete, download.SendTo(&output) == nil, name)
 		require.Equal(t, testCase.isComplete, len(output.Received) == len(value), name)
 		require.True(t, bytes.HasPrefix(value, output.Received), name)
+	}
+}
+
+func TestOnlyLateAndSimultaneousPiecesShowADistantSource(t *testing.T) {
+	start := time.Now()
+	for _, test := range []struct {
+		latency, gap time.Duration
+		isDistant    bool
+	}{
+		{50 * time.Millisecond, time.Millisecond, true}, {50 * time.Millisecond, -time.Millisecond, true},
+		{50 * time.Millisecond, 25 * time.Millisecond, false}, {time.Millisecond, 0, false},
+	} {
+		var observed pipeline
+		require.False(t, observed.recordFetch(start, start.Add(test.latency-test.gap)), "first piece")
+		require.Equal(t, test.isDistant, observed.recordFetch(start, start.Add(test.latency)), "%+v", test)
+	}
+}
+
+func TestDeepWindowStaysWithinItsLeasesAndIsReleased(t *testing.T) {
+	for _, size := range []int{3<<20 + 1, 20 << 20} {
+		value := fakecluster.MakeRandomValue(size)
+		c := startClusterWithValue(t, value, 4)
+		download, err := c.openRange(t, body.Range{Start: 1, End: size})
+		require.NoError(t, err)
+		download.deepenWindow()
+		maxHeldBytes := 0
+		var output fakecluster.RecordingOutput
+		output.BeforeWrite = func(bool) {
+			heldBytes := 0
+			for _, held := range download.window {
+				heldBytes += held.Len()
+			}
+			maxHeldBytes = max(maxHeldBytes, heldBytes)
+			require.LessOrEqual(t, heldBytes, int(download.windowLease.GetSize()+download.pipeline.lease.GetSize())+body.ChunkSize)
+			output.IsSlow = len(output.Received) > size/2
+		}
+		require.NoError(t, download.SendTo(&output))
+		require.True(t, bytes.Equal(value[1:], output.Received))
+		require.Equal(t, min(size, deepWindowFactor*maxWindowBytes), maxHeldBytes)
+		download.close()
+		require.True(t, download.reader.service.deepWindows.TryAcquire(maxDeepWindowCount))
 	}
 }
 

@@ -25,9 +25,10 @@ type loadedBody struct {
 	key       bodycache.Key
 	userCount int // guarded by loadedBodies.mutex
 	// Once result is valid, ready is set for the tasks on the event loop, and done is closed for those that have left it.
-	ready  eventloop.Event
-	done   chan struct{}
-	result storageclient.FetchResult
+	ready                 eventloop.Event
+	done                  chan struct{}
+	result                storageclient.FetchResult
+	startedAt, finishedAt time.Time
 }
 
 // A shared fetch may belong to a request with a later deadline.
@@ -79,7 +80,7 @@ func (c *loadedBodies) join(key bodycache.Key) (loaded *loadedBody, isFirst bool
 	defer c.mutex.Unlock()
 	loaded, exists := c.loaded[key]
 	if !exists {
-		loaded = &loadedBody{key: key, userCount: 1, done: make(chan struct{})}
+		loaded = &loadedBody{key: key, userCount: 1, done: make(chan struct{}), startedAt: time.Now()}
 		c.loaded[key] = loaded
 	}
 	loaded.userCount++
@@ -93,7 +94,7 @@ func (c *loadedBodies) finish(loaded *loadedBody, result storageclient.FetchResu
 		delete(c.loaded, loaded.key)
 		c.mutex.Unlock()
 	}
-	loaded.result = result
+	loaded.result, loaded.finishedAt = result, time.Now()
 	loaded.ready.Set()
 	close(loaded.done)
 }

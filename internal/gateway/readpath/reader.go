@@ -30,6 +30,7 @@ type Service struct {
 	cache       *bodycache.Cache
 	loads       loadedBodies
 	keptWindows *semaphore.Weighted // see Download.keepsWindow
+	deepWindows *semaphore.Weighted // see pipeline
 	hub         *watch.Hub
 	metrics     metrics
 }
@@ -53,6 +54,7 @@ func NewService(admitter *inflight.Admitter, index *indexclient.Client, storage 
 		index: index, storage: storage, cache: cache, hub: hub,
 		loads:       loadedBodies{loaded: map[bodycache.Key]*loadedBody{}},
 		keptWindows: semaphore.NewWeighted(maxKeptWindowCount),
+		deepWindows: semaphore.NewWeighted(maxDeepWindowCount),
 		metrics: metrics{
 			cacheHits:          newCounter("body_cache_hits_total", "Gets whose body was cached."),
 			cacheMisses:        newCounter("body_cache_misses_total", "Gets whose body came from a storage node or an index leader."),
