@@ -14,6 +14,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
@@ -132,7 +133,12 @@ func (c *call) readBody() (content []byte, err error) {
 	length := c.Request.Header.ContentLength()
 	capacities := []int{includedBytes, 1 << 20, client.MaxValueBytes + 1}
 	if length != chunkedLength {
-		capacities = []int{max(length, 0)}
+		length = max(length, 0)
+		capacities = []int{length}
+	}
+	if length == 0 && httpserver.MayHaveUnframedBody(&c.Request.Header) {
+		c.SetConnectionClose()
+		return nil, apierror.Invalidf("body_incomplete", "the length of the body is unknown; expected Content-Length or Transfer-Encoding: chunked")
 	}
 	if err := limits.ValidateValueSize(length); err != nil {
 		return nil, err
@@ -150,14 +156,14 @@ func (c *call) readBody() (content []byte, err error) {
 		}
 		switch {
 		case len(content) == length, length == chunkedLength && errors.Is(err, io.EOF):
+			if names := c.Request.Header.PeekTrailerKeys(); len(names) > 0 { // It could be a condition or a checksum.
+				return nil, apierror.Invalidf("header_unsupported", "the request has %.100q as a trailer, which an edge process does not forward", names[0])
+			}
 			return content, nil
 		case err != nil:
 			c.SetConnectionClose()
 			return nil, apierror.Invalidf("body_incomplete", "the request's body ends after %d bytes: %v", len(content), err)
 		}
-	}
-	if length < 0 && length != chunkedLength { // no body
-		return nil, nil
 	}
 	return nil, apierror.Errorf(apierror.KindTooLarge, "value_too_large", "value exceeds the limit of %d bytes", client.MaxValueBytes)
 }

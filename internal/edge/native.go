@@ -17,6 +17,7 @@ import (
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
+	"github.com/corvane/certkv/internal/gateway/httpapi"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/transport"
@@ -83,11 +84,12 @@ func serveNative(c *call) error {
 	if c.IsGet() || c.IsHead() {
 		return serveNativeRead(c, key, query)
 	}
-	// A trailer could have a condition, which would be lost.
-	if len(c.Request.Header.PeekTrailerKeys()) > 0 {
-		return apierror.Invalidf("header_unsupported", "the request announces a trailer, which the edge process does not forward")
+	request := buildForwardedRequest(c, string(c.Request.Header.RequestURI()))
+	// A gateway ignores the form type of a copy without a deadline, but this process is about to add one.
+	if c.IsPost() && request.Header[httpio.DeadlineHeader] == nil && httpapi.IsFormType(request.Header.Get("Content-Type")) {
+		request.Header.Del("Content-Type")
 	}
-	response, err := c.sendWrite(key, buildForwardedRequest(c, string(c.Request.Header.RequestURI())))
+	response, err := c.sendWrite(key, request)
 	if err == nil {
 		copyResponse(c.RequestCtx, response)
 	}

@@ -56,14 +56,19 @@ func TestRefusalFollowsTheWholeBody(t *testing.T) {
 	require.Empty(t, f.takeRequests())
 }
 
-func TestIncompleteBodyStoresNothing(t *testing.T) {
+func TestIncompleteOrAmbiguousBodyStoresNothing(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	for _, rest := range []string{
 		"Content-Length: 10\r\n\r\nshort", "Content-Length: 100000\r\n\r\n" + strings.Repeat("x", 50000),
 		"Transfer-Encoding: chunked\r\n\r\n5\r\nshort\r\n", "Transfer-Encoding: chunked\r\n\r\n9\r\nshort",
+		"Transfer-Encoding: identity\r\n\r\nvalue", "Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\nIf-None-Match: *\r\n\r\n", "\r\nvalue",
 	} {
-		connection := f.startRawRequest("PUT /key HTTP/1.1\r\nHost: test\r\nX-Tenant-Id: 1\r\n" + rest)
+		version := "1.1"
+		if rest == "\r\nvalue" { // Only HTTP/1.0 ends a body with the connection.
+			version = "1.0"
+		}
+		connection := f.startRawRequest("PUT /key HTTP/" + version + "\r\nHost: test\r\nX-Tenant-Id: 1\r\n" + rest)
 		require.NoError(t, connection.CloseWrite())
 		response, err := io.ReadAll(connection)
 		require.NoError(t, err)

@@ -74,3 +74,13 @@ func TestRateLimitIsReportedAtOnce(t *testing.T) {
 	require.Equal(t, []any{429, "over the limit"}, []any{actual.status, actual.reason})
 	require.Len(t, f.takeRequests(), 1)
 }
+
+func TestCopyWithoutADeadlineLosesItsFormType(t *testing.T) {
+	t.Parallel()
+	const formType = "application/x-www-form-urlencoded"
+	f := startFixture(t)
+	f.sendRequest("", "POST", f.nativeURL+"/v1/keys/key?from_key=source", "", "Content-Type", formType)
+	require.Empty(t, f.takeRequests()[0].Header.Get("Content-Type"))
+	f.sendRequest("", "POST", f.nativeURL+"/v1/keys/key?from_key=source", "", "Content-Type", formType, "X-Write-Deadline", "own")
+	require.Equal(t, formType, f.takeRequests()[0].Header.Get("Content-Type"))
+}

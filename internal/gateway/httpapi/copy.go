@@ -36,7 +36,7 @@ func serveWriteWithoutValue(exchange *httpserver.Exchange, operation *gateway.Op
 		if source, err = parseCopySource(query); err != nil {
 			return err
 		}
-		source.IgnoresRequestType = isFormType(attributes.ContentType) && mayAddFormType(exchange)
+		source.IgnoresRequestType = IsFormType(attributes.ContentType) && mayAddFormType(exchange)
 		result, err = writer.Copy(key, source, attributes, options)
 	} else {
 		if err := checkRenewalType(attributes.ContentType); err != nil {
@@ -65,7 +65,8 @@ func checkPostIsCopy(exchange *httpserver.Exchange) error {
 	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
 }
 
-func isFormType(contentType string) bool {
+// IsFormType reports whether contentType is the one that HTTP libraries add to a POST by themselves.
+func IsFormType(contentType string) bool {
 	mediaType, _, _ := mime.ParseMediaType(contentType)
 	return mediaType == "application/x-www-form-urlencoded"
 }
@@ -81,7 +82,7 @@ func mayAddFormType(exchange *httpserver.Exchange) bool {
 func checkRenewalType(contentType string) error {
 	const fetchDefaultType = "text/plain;charset=UTF-8"
 	mediaType, _, _ := mime.ParseMediaType(contentType)
-	if contentType == "" || isFormType(contentType) || mediaType == httpio.JSONContentType || contentType == fetchDefaultType {
+	if contentType == "" || IsFormType(contentType) || mediaType == httpio.JSONContentType || contentType == fetchDefaultType {
 		return nil
 	}
 	return apierror.Invalidf("header_unsupported", "Content-Type is %.100q, but a renewal changes only the expiry", contentType)

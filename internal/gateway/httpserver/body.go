@@ -60,7 +60,7 @@ func (e *Exchange) openBody() {
 	switch length := e.body.length; {
 	case length > 0 || length == ChunkedLength:
 		e.body.awaitsContinue, e.body.err = e.expectsContinue(), e.CheckTrailerAnnouncement()
-	case length < 0 && mayHaveUnframedBody(header):
+	case length < 0 && MayHaveUnframedBody(header):
 		e.body.length, e.body.err = ChunkedLength, errUnframedBody
 	default:
 		e.body.length, e.body.err = 0, io.EOF
@@ -71,9 +71,9 @@ func (e *Exchange) expectsContinue() bool {
 	return e.isHTTP11 && bytes.EqualFold(e.GetField("Expect"), []byte("100-continue"))
 }
 
-// mayHaveUnframedBody takes a request without a length. That means an empty body, except in an HTTP/1.0 put or with
+// MayHaveUnframedBody takes a request without a length. That means an empty body, except in an HTTP/1.0 put or with
 // Transfer-Encoding: identity, where the client means the rest of the connection. fasthttp drops that header.
-func mayHaveUnframedBody(header *fasthttp.RequestHeader) bool {
+func MayHaveUnframedBody(header *fasthttp.RequestHeader) bool {
 	const prefix = "transfer-encoding:"
 	for line := range bytes.Lines(header.RawHeaders()) {
 		if len(line) >= len(prefix) && bytes.EqualFold(line[:len(prefix)], []byte(prefix)) {
