@@ -55,6 +55,7 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 	if err != nil {
 		return err
 	}
+	core.FollowCoreUsage()
 	s := &server{gateway: core}
 	httpServer := httpserver.Start(base.Loop, listener, tlsConfig, s, config.Logger)
 	config.Logger.Info("gateway is listening", "address", listener.Addr().String())

@@ -12,7 +12,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/peerhealth"
 	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/platform/eventloop"
-	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // Client batches the calls of many tasks. It is safe for concurrent use.
@@ -38,7 +37,7 @@ func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c.termLatencies.nodes = map[uint32]termLatency{}
 	c.rounds = newRoundSchedule(base.Loop, c.startReadRound)
 	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)
-	c.commits.EarlySchedule = pace.GetCertifiedCommitTime
+	c.commits.EarlySchedule = base.Loop.Pacing.GetCertifiedCommitTime
 	c.readBarriers = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "read_barriers_total", Help: "Lookup batches whose term the gateway could not confirm itself.",
 	})

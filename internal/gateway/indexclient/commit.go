@@ -15,6 +15,8 @@ type Commit struct {
 	wire.CommandBuffer // if it is empty, only the group's time is requested
 	Receipts           []*wire.Receipt
 	GroupID            uint32
+	// EndsRound is set if no other put of the same round of stores still waits for receipts.
+	EndsRound bool
 	// Result and the leader's MapEpoch are set by an attempt that succeeds.
 	Result   *wire.WriteResult
 	MapEpoch uint64
@@ -36,6 +38,10 @@ func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time
 		c.commits.AddEarly(commit)
 	} else {
 		c.commits.Add(commit)
+	}
+	if commit.EndsRound {
+		commit.EndsRound = false
+		c.commits.Flush()
 	}
 	commit.finished.Wait(task)
 	return commit.err

@@ -89,6 +89,8 @@ type Certification struct {
 	Placement body.Placement
 	// Epoch is that of the last receipts. The next round uses it unless the placement group needs a newer one.
 	Epoch uint64
+	// EndsRound is set if the last receipts were also the last ones that their batch of stores waited for.
+	EndsRound bool
 	// holders probably stored the body in an earlier round, and are asked only to verify it again.
 	holders []uint32
 	// roundCount is the number of rounds that were cut short to ask a failed member again.
@@ -111,6 +113,8 @@ type storeRound struct {
 	// The node cacheNodeID caches the body for tenantID.
 	tenantID    uint64
 	cacheNodeID uint32
+	// batchCounter counts the bodies that were sent together with this one, and lack receipts.
+	batchCounter atomic.Pointer[atomic.Int32]
 
 	mutex       sync.Mutex
 	results     []storeResult // those that the waiter has not taken
@@ -225,6 +229,8 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 		retryDelay := (minRoundTimeout + estimateTransferTime(upload.Size)) << certification.roundCount
 		deadline = time.Now().Add(min(retryDelay, time.Until(deadline)))
 	}
+	counter := round.batchCounter.Load()
+	certification.EndsRound = counter != nil && counter.Add(-1) == 0
 	if len(receipts) < cap(receipts) {
 		return nil, fmt.Errorf("body %s was stored in %d failure domains, expected %d: %w", upload.Hash, len(receipts), cap(receipts), cause)
 	}
@@ -364,6 +370,14 @@ func (c *Client) sendStores(tasks []storeTask) {
 	unsent := new(wire.StoreBodiesRequest) // Two members may answer before the request to the third one starts.
 	c.damage.startRequest(unsent)
 	defer c.damage.finishRequest(unsent)
+	if c.Loop.Pacing.GetWriteInterval() > 0 {
+		counter := new(atomic.Int32)
+		for _, task := range tasks {
+			if task.batchCounter.CompareAndSwap(nil, counter) {
+				counter.Add(1)
+			}
+		}
+	}
 	describe := func(task storeTask) (uint32, int) { return task.nodeID, task.upload.Size + batchItemOverhead }
 	eventloop.SplitBatch(tasks, maxBatchBytes, describe, func(nodeID uint32, tasks []storeTask) { c.sendStoreRequest(rpc.LaneData, nodeID, tasks) })
 }

@@ -126,6 +126,7 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 			return err
 		}
 		put := pending.mutation.GetPut()
+		pending.EndsRound = pending.certification.EndsRound
 		put.ReceiptEpoch, put.Body.Placement = pending.certification.Epoch, uint32(pending.certification.Placement)
 	}
 

@@ -96,5 +96,5 @@ func isHeadOf(encodedHead []byte, upload *Upload) bool {
 // isStoreRoundNear reports whether a lookup could outlast the wait for the next round of stores.
 func (w *Writer) isStoreRoundNear() bool {
 	pacing, now := &w.service.Loop.Pacing, time.Now()
-	return pacing.IsPaced() && pacing.GetStoreTime(now).Sub(now) < 2*pace.PollInterval
+	return pacing.GetWriteInterval() > 0 && pacing.GetStoreTime(now).Sub(now) < 2*pace.PollInterval
 }

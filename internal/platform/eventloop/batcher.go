@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"sync"
+	"time"
 
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -26,7 +27,7 @@ func NewBatcher[T any](loop *Loop, send func([]T)) *Batcher[T] {
 	return NewScheduledBatcher(loop, nil, send)
 }
 
-// NewScheduledBatcher is NewBatcher, except that a batch waits for the next time of schedule while the loop is paced.
+// NewScheduledBatcher is NewBatcher, except that a batch waits for the next time of schedule.
 func NewScheduledBatcher[T any](loop *Loop, schedule pace.Schedule, send func([]T)) *Batcher[T] {
 	b := &Batcher[T]{schedule: schedule, send: send}
 	b.timer = Timer{loop: loop, job: b.flush, isFlush: true}
@@ -38,6 +39,9 @@ func (b *Batcher[T]) Add(items ...T) { b.addItems(items, false) }
 
 // AddEarly queues item, and sends the whole batch by the next time of EarlySchedule.
 func (b *Batcher[T]) AddEarly(item T) { b.addItems([]T{item}, true) }
+
+// Flush sends the batch after the loop's current jobs.
+func (b *Batcher[T]) Flush() { b.timer.loop.PostFlush(b.timer.job) }
 
 func (b *Batcher[T]) addItems(items []T, isEarly bool) {
 	b.mutex.Lock()
@@ -54,18 +58,24 @@ func (b *Batcher[T]) addItems(items []T, isEarly bool) {
 
 func (b *Batcher[T]) scheduleFlush(schedule pace.Schedule) {
 	l := b.timer.loop
-	if schedule == nil || !l.Pacing.IsPaced() {
-		l.PostFlush(b.timer.job)
-		return
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if dueAt := schedule(l.tickAt); b.timer.position == 0 || dueAt.Before(b.timer.dueAt) {
+	var dueAt time.Time
+	if schedule != nil {
+		dueAt = schedule(l.tickAt)
+	}
+	if dueAt.IsZero() {
+		l.queueFlush(b.timer.job)
+		l.requireRunner()
+	} else if b.timer.position == 0 || dueAt.Before(b.timer.dueAt) {
 		b.timer.setLocked(dueAt)
 	}
 }
 
 func (b *Batcher[T]) flush() {
+	if b.schedule != nil {
+		b.timer.Stop() // It was set for the items of this batch, and would send the next ones too early.
+	}
 	b.mutex.Lock()
 	batch := b.pending
 	b.pending, b.spare, b.hasEarlyItem = b.spare, nil, false

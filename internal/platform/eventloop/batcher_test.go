@@ -43,3 +43,21 @@ func TestEarlyItemAdvancesItsWholeBatch(t *testing.T) {
 		require.Len(t, batches, 2)
 	})
 }
+
+func TestFlushSendsTheBatchAndCancelsItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := NewStepped()
+		var batches [][]string
+		delay := time.Second
+		schedule := func(time.Time) time.Time { return time.Now().Add(delay) }
+		batcher := NewScheduledBatcher(loop, schedule, func(items []string) { batches = append(batches, slices.Clone(items)) })
+		batcher.Add("first", "second")
+		batcher.Flush()
+		loop.Step()
+		delay = time.Minute
+		batcher.Add("next")
+		time.Sleep(2 * time.Second)
+		loop.Step()
+		require.Equal(t, [][]string{{"first", "second"}}, batches)
+	})
+}

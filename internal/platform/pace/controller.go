@@ -7,36 +7,20 @@ import (
 	"time"
 )
 
-// The intervals of a paced node. A batch costs its destinations a wakeup and, for writes, an fsync, whatever its size.
-// They come from the latency limits: 10 ms for a get and 50 ms for a put.
+// The intervals of a paced node. A batch costs its destinations a wakeup whatever its size. They come from the latency
+// limit of 10 ms for a get.
 const (
 	Tick = time.Millisecond
 	// A gateway reads new requests, and sends their lookups, every PollInterval, or under high load every Tick.
 	PollInterval = 2 * Tick
-
-	// A write round sends its stores at a multiple of its interval, and its commits CommitInterval later.
-	// Puts whose receipts arrive after that follow every CommitInterval.
-	writeInterval      = 24 * Tick
-	shortWriteInterval = 16 * Tick
-	// CommitInterval divides both, and is a multiple of PollInterval, so commits share the messages of lookups.
-	CommitInterval = 8 * Tick
 )
 
 const (
 	// Below this many requests per second, the cores are idle and batches would stay small.
 	minPacedRate = 3000
-	// Pacing ends only well below minPacedRate, so that a steady rate does not alternate.
-	maxUnpacedRate = 2000
 	// From this many requests per second, one Tick collects enough lookups.
 	minShortPollRate = 24_000
-	// From this many writes per second, rounds are short, because a larger round would delay gets.
-	minShortRoundRate = 12_000
-	// A write is late if it takes this much longer than its round's interval: in a long round, 4 ms short of the limit.
-	// Rounds are also short while over maxLateFraction of the writes of the last lateWindowCount windows are late.
-	maxWriteServiceTime = 22 * Tick
-	maxLateFraction     = 0.01
-	lateWindowCount     = 20
-	windowLength        = 50 * time.Millisecond
+	windowLength     = 50 * time.Millisecond
 	// Pacing that has slowed its callers is tried again after a delay that doubles between these bounds.
 	minRetrialDelay = 100 * time.Millisecond
 	maxRetrialDelay = 10 * time.Second
@@ -45,60 +29,20 @@ const (
 // Controller decides whether a node sends its batches at intervals, or at once. Intervals save CPU time at high rates.
 // But a few callers that each wait for a reply are slowed by them, so pacing ends if it halves the rate.
 type Controller struct {
-	requestCount   atomic.Int64
-	isPaced        atomic.Bool
-	writeCount     atomic.Int64
-	lateWriteCount atomic.Int64
-	hasShortRounds atomic.Bool
+	writeRounds
+	requestCount atomic.Int64
+	isPaced      atomic.Bool
 
-	windowStart  time.Time
-	rate         float64 // in the last window
-	lateFraction float64 // a moving average
-	unpacedRate  float64 // before the current window, if that is the first paced one
-	retrialAt    time.Time
-	retrialDelay time.Duration
+	windowStart time.Time
+	rate        float64 // in the last window
+	trial       rateTrial
 }
 
 // CountRequests adds to the rate. Any goroutine may call it.
 func (c *Controller) CountRequests(count int) { c.requestCount.Add(int64(count)) }
 
-// CountWrites adds to the rate that selects the interval of write rounds. Any goroutine may call it.
-func (c *Controller) CountWrites(count int) { c.writeCount.Add(int64(count)) }
-
-// RecordWriteLatency takes the time in which a small write was stored and committed. Any goroutine may call it.
-func (c *Controller) RecordWriteLatency(latency time.Duration) {
-	if latency > c.getWriteInterval()+maxWriteServiceTime {
-		c.lateWriteCount.Add(1)
-	}
-}
-
-func (c *Controller) getWriteInterval() time.Duration {
-	if c.hasShortRounds.Load() {
-		return shortWriteInterval
-	}
-	return writeInterval
-}
-
-// Schedule returns the time after now at which a paced node sends a kind of batch.
+// Schedule returns the time after now at which a node sends a kind of batch, or the zero time to send it at once.
 type Schedule func(now time.Time) time.Time
-
-// GetStoreTime is the Schedule of stores.
-func (c *Controller) GetStoreTime(now time.Time) time.Time {
-	return GetNextMultiple(now, c.getWriteInterval())
-}
-
-// GetCommitTime is the Schedule of commits that have not waited for a store.
-func (c *Controller) GetCommitTime(now time.Time) time.Time {
-	return c.GetStoreTime(now.Add(-CommitInterval)).Add(CommitInterval)
-}
-
-// GetCertifiedCommitTime is the Schedule of commits with receipts. It includes every time of GetCommitTime.
-func GetCertifiedCommitTime(now time.Time) time.Time {
-	return GetNextMultiple(now, CommitInterval)
-}
-
-// GetEntryTime is the Schedule of a leader's log entries. They follow the commits of all gateways by one Tick.
-func GetEntryTime(now time.Time) time.Time { return GetCertifiedCommitTime(now.Add(-Tick)).Add(Tick) }
 
 // IsPaced returns the result of the last Update. Any goroutine may call it.
 func (c *Controller) IsPaced() bool { return c.isPaced.Load() }
@@ -107,9 +51,9 @@ func (c *Controller) IsPaced() bool { return c.isPaced.Load() }
 func (c *Controller) Update(now time.Time) (isPaced bool) {
 	if elapsed := now.Sub(c.windowStart); elapsed >= windowLength {
 		c.windowStart = now
-		c.hasShortRounds.Store(c.shouldShortenRounds(elapsed))
 		c.rate = float64(c.requestCount.Swap(0)) / elapsed.Seconds()
-		c.isPaced.Store(c.shouldPace(c.rate, now))
+		c.isPaced.Store(c.trial.update(c.rate, minPacedRate, true, now))
+		c.finishWindow(elapsed, c.IsPaced(), now)
 	}
 	return c.isPaced.Load()
 }
@@ -122,24 +66,26 @@ func (c *Controller) GetPollInterval() time.Duration {
 	return PollInterval
 }
 
-func (c *Controller) shouldShortenRounds(elapsed time.Duration) bool {
-	writeCount, lateCount := float64(c.writeCount.Swap(0)), float64(c.lateWriteCount.Swap(0))
-	c.lateFraction += (lateCount/max(writeCount, lateCount, 1) - c.lateFraction) / lateWindowCount
-	return writeCount/elapsed.Seconds() >= minShortRoundRate || c.lateFraction > maxLateFraction
+// rateTrial paces from a minimum rate on, unless that halves the rate.
+type rateTrial struct {
+	isPaced      bool
+	unpacedRate  float64 // before the current window, if that is the first paced one
+	retrialAt    time.Time
+	retrialDelay time.Duration
 }
 
-func (c *Controller) shouldPace(rate float64, now time.Time) bool {
-	if !c.isPaced.Load() {
-		c.unpacedRate = rate
-		return rate >= minPacedRate && !now.Before(c.retrialAt)
+// update takes the rate of a window. Pacing ends only well below minRate, so that a steady rate does not alternate.
+func (t *rateTrial) update(rate, minRate float64, isPermitted bool, now time.Time) (isPaced bool) {
+	switch {
+	case !t.isPaced || !isPermitted:
+		t.unpacedRate, t.isPaced = rate, isPermitted && rate >= minRate && !now.Before(t.retrialAt)
+	case rate < t.unpacedRate/2:
+		t.retrialDelay = min(max(2*t.retrialDelay, minRetrialDelay), maxRetrialDelay)
+		t.retrialAt, t.isPaced = now.Add(t.retrialDelay), false
+	default:
+		t.unpacedRate, t.retrialDelay, t.isPaced = 0, 0, rate > minRate*2/3
 	}
-	if rate < c.unpacedRate/2 {
-		c.retrialDelay = min(max(2*c.retrialDelay, minRetrialDelay), maxRetrialDelay)
-		c.retrialAt = now.Add(c.retrialDelay)
-		return false
-	}
-	c.unpacedRate, c.retrialDelay = 0, 0
-	return rate > maxUnpacedRate
+	return t.isPaced
 }
 
 // GetNextMultiple returns the first multiple of interval on the wall clock after instant.
