@@ -61,9 +61,14 @@ func (p *process) followMap(ctx context.Context) {
 }
 
 func (p *process) checkFiles(ctx context.Context) {
-	for interval := minFileCheckInterval; pace.Sleep(ctx, interval); {
+	remaining := minFileCheckInterval
+	for range iterateTicks(ctx, routing.HeartbeatInterval) {
+		remaining -= routing.HeartbeatInterval
+		if remaining > 0 {
+			continue
+		}
 		start := time.Now()
-		interval = max(minFileCheckInterval, min(time.Duration(p.store.CheckFiles())*checkIntervalPerFile, maxFileCheckInterval))
+		remaining = max(minFileCheckInterval, min(time.Duration(p.store.CheckFiles())*checkIntervalPerFile, maxFileCheckInterval))
 		p.filesCheckedAt.Store(&start)
 	}
 }

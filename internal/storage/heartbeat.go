@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"iter"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/routing"
@@ -47,6 +48,25 @@ func (p *process) sendHeartbeats(ctx context.Context) {
 			pace.Sleep(ctx, minHeartbeatSpacing)
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// iterateTicks yields every interval until ctx ends. Tickers that start with the heartbeats' stay in phase with them,
+// and so wake an idle node once together.
+func iterateTicks(ctx context.Context, interval time.Duration) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case now := <-ticker.C:
+				if !yield(now) {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
 		}
 	}
 }

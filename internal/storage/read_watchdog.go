@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/routing"
-	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/storage/segment"
 )
 
@@ -39,7 +38,7 @@ type readWatchdog struct {
 // probeReads does not touch a disk whose reads succeed.
 func (w *readWatchdog) probeReads(ctx context.Context, store readProber) {
 	var previous segment.ReadHealth
-	for pace.Sleep(ctx, probeInterval) {
+	for range iterateTicks(ctx, probeInterval) {
 		health := store.GetReadHealth()
 		isStalled := previous.HasPendingRead && health.FinishedCount == previous.FinishedCount
 		if isStalled || health.FailedCount > previous.FailedCount || w.suspicion.Load() != nil {

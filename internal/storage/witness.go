@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -53,12 +54,12 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 		}
 		return response, nil
 	})
-	wire.ListCommits.Handle(server, func(context.Context, *rpc.Incoming, *wire.Empty) (*wire.WitnessedCommits, error) {
-		file := opened.Load()
-		if file == nil {
-			return nil, errNoCommitFile
+	wire.ListCommits.HandleInline(server, func(_ *credentials.Identity, _ *wire.Empty, reply func(*wire.WitnessedCommits, error)) {
+		if file := opened.Load(); file != nil {
+			reply(&wire.WitnessedCommits{Positions: file.GetPositions(), Incarnation: p.Incarnation}, nil)
+		} else {
+			reply(nil, errNoCommitFile)
 		}
-		return &wire.WitnessedCommits{Positions: file.GetPositions(), Incarnation: p.Incarnation}, nil
 	})
 	p.Go(func(ctx context.Context) {
 		for opened.Load() == nil { // A full filesystem may get space.

@@ -80,7 +80,7 @@ func (b *probeBackoff) recordFault(now time.Time) (delay time.Duration) {
 
 func (p *process) probeWrites(ctx context.Context) {
 	var backoff probeBackoff
-	for pace.Sleep(ctx, probeInterval) {
+	for range iterateTicks(ctx, probeInterval) {
 		err := p.store.GetWriteHealth().Err
 		if errors.Is(err, segment.ErrFull) && p.store.Stats().FreeBytes > 0 {
 			pace.Sleep(ctx, backoff.recordFault(time.Now()))
