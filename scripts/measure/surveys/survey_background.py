@@ -62,6 +62,7 @@ class Survey:
     def store_keys(self):
         if not self.has_stored_keys:
             self.generator.preload_keys(prefix="a", key_count=KEY_COUNT, is_recorded=False)
+            self.wait_for_compactions()
         self.has_stored_keys = True
 
     def load_tenant(self, name, **fields):
@@ -69,6 +70,11 @@ class Survey:
         self.generator.set_profile()
         map_parallel(lambda start: client.load_pairs([{"key": f"e/{index:08d}", "value": "x" * 200, **fields} for index in range(start, start + 2000)]),
                      range(0, KEY_COUNT, 2000), 6)
+        self.wait_for_compactions()
+
+    def wait_for_compactions(self):
+        """Those of a bulk load would lower the measured saturation."""
+        wait_until(lambda: self.generator.run_phase("loaded", 1) and self.generator.rows[-1]["cpu"][0] < 12, 20)
 
     def start_load(self):
         self.generator.set_profile(rate=OPTIONS["load"] * self.generator.measure_saturation(concurrency=1024, seconds=4))
@@ -135,7 +141,7 @@ def measure_repair(survey):
 
 
 def measure_expiry(survey):
-    expiration = int(time.time()) + max(62, 20 + KEY_COUNT // 10_000)
+    expiration = int(time.time()) + max(62, 40 + KEY_COUNT // 10_000)
     survey.load_tenant("expiring", expiration=expiration)
     time.sleep(max(0, expiration - time.time() - 15))
     survey.start_load()
