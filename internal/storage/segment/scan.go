@@ -11,6 +11,9 @@ import (
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
+// comparisonsPerStep keeps the throttle from reading the clock much during a sort.
+const comparisonsPerStep = 64
+
 // maxCollectedEntries is the number of copies after which one pass over the index takes no further segment.
 const maxCollectedEntries = 1 << 17
 
@@ -29,12 +32,20 @@ type loadedCopy struct {
 // collectEntries returns the copies in the selected files, in disk order. It reads the index, not
 // footers, so it also finds the copies of the active segment and of one whose footer is damaged.
 func (s *Store) collectEntries(isSelected func(fileID uint32) bool) (entries []entry) {
+	work := s.options.CPUThrottle.StartWork()
 	for chunk, more := 0, true; more; chunk++ {
 		s.mutex.RLock()
 		entries, more = s.index.appendEntries(entries, chunk, isSelected)
 		s.mutex.RUnlock()
+		work.Pause()
 	}
-	slices.SortFunc(entries, compareLocations)
+	comparisonCount := 0
+	slices.SortFunc(entries, func(a, b entry) int {
+		if comparisonCount++; comparisonCount%comparisonsPerStep == 0 {
+			work.CountStep()
+		}
+		return compareLocations(a, b)
+	})
 	return entries
 }
 
