@@ -137,7 +137,8 @@ func (n *controlNode) openReplicas() (err error) {
 	options.Registerer, options.BlockCacheBytes, options.IsBlockCacheGrowing = n.Registry, cacheBytes/3, n.options.CacheBytes == 0
 	coreCount := runtime.GOMAXPROCS(0)
 	n.budget = &budget.Budget{ReadCoreTimes: budget.ReadCoreTimes}
-	options.Loop, options.Budget, options.Throttle = n.Loop, n.budget, pace.NewThrottle(coreCount)
+	options.Loop, options.Budget, options.Throttle = n.Loop, n.budget, pace.NewScaledThrottle(coreCount, n.budget.ObserveSaturationFactor)
+	options.RunAtLowPriority = budget.NewLowPriorityThreads().RunJob
 	options.BackgroundThrottle, options.UrgentThrottle = n.budget.NewThrottle(budget.Normal, coreCount), n.budget.NewThrottle(budget.Urgent, coreCount)
 	options.Transport = rpctransport.New(n.Client, func(nodeID uint32) (string, bool) {
 		address := n.Maps.Get().Nodes[nodeID].GetAddress()

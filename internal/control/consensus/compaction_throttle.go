@@ -15,12 +15,12 @@ const (
 	flushCategory      vfs.DiskWriteCategory = "pebble-memtable-flush"
 	// Compactions are behind once this many consecutive flushes have ended while one of them was running.
 	maxOverlappedFlushes = 6
-	// All replicas of a group flush and compact at the same time. So a flush, and a compaction that no flush has
+	// Several replicas of a node may flush and compact at the same time. So a flush, and a compaction that no flush has
 	// overlapped, get only a part of the throttle's share.
 	reducedShareDivisor = 4
 	// A flush is throttled for at most maxFlushThrottleTime, and for a part of the time since the previous one began.
 	// So it ends long before the next memtable is full.
-	maxFlushThrottleTime = 3 * time.Second
+	maxFlushThrottleTime = 8 * time.Second
 	flushIntervalDivisor = 4
 )
 

@@ -83,3 +83,15 @@ func TestTablesOfFlushesAndCompactionsAreThrottled(t *testing.T) {
 	require.NoError(t, db.Compact(t.Context(), []byte("a"), []byte("z"), false))
 	require.Positive(t, filesystem.throttledCount.Load())
 }
+
+func TestNodesOfACellFlushAtDifferentSizes(t *testing.T) {
+	memTableSizes, logFileSizes := map[int]bool{}, map[int]bool{}
+	for nodeID := uint32(13); nodeID <= 18; nodeID++ {
+		options, err := Options{Directory: "data", ClusterID: "cluster", NodeID: nodeID}.withDefaults()
+		require.NoError(t, err)
+		require.InEpsilon(t, 32<<20, options.MemTableBytes, 0.2)
+		memTableSizes[options.MemTableBytes], logFileSizes[options.LogFileBytes] = true, true
+	}
+	require.Len(t, memTableSizes, 6)
+	require.Len(t, logFileSizes, 6)
+}

@@ -36,21 +36,23 @@ type Options struct {
 	WallClock  func() time.Time // the source of MedianTime samples; default: Runtime.Now
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// Throttle slows compactions. They must keep up with the writes, so it is no part of Budget. Default: none.
+	// Throttle slows compactions. They must keep up with the writes, so only a saturation of the cores reduces it. Default: none.
 	Throttle *pace.Throttle
 	// BackgroundThrottle slows snapshots and scrubs, and follows Budget. Default: none.
 	BackgroundThrottle *pace.Throttle
 	// UrgentThrottle replaces it while a group refuses requests until its scrub ends. Default: none.
 	UrgentThrottle *pace.Throttle
 	Budget         *budget.Budget
+	// RunAtLowPriority runs a job on a thread that yields to requests, and waits for it. Default: none.
+	RunAtLowPriority func(job func())
 	// Loop runs the jobs of GetReadGate. Default: none.
 	Loop *eventloop.Loop
 
 	// TickInterval is the heartbeat interval (default 100 ms). An election starts after 5 ticks.
 	TickInterval       time.Duration
 	BlockCacheBytes    int64 // shared by all replicas, besides their memtables; default 256 MiB
-	MemTableBytes      int   // per replica; default 32 MiB
-	LogFileBytes       int   // size of one write-ahead log file; default 16 MiB
+	MemTableBytes      int   // per replica; default about 32 MiB
+	LogFileBytes       int   // size of one write-ahead log file; default about 16 MiB
 	RetainedLogBytes   int   // applied entries kept in memory per replica for slow followers; default 16 MiB
 	SnapshotChunkBytes int   // default 1 MiB
 	// IsBlockCacheGrowing adds room for the filters and index blocks of large stores to BlockCacheBytes.
@@ -105,9 +107,16 @@ func (o Options) withDefaults() (Options, error) {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.TickInterval = cmp.Or(o.TickInterval, 100*time.Millisecond)
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 256<<20)
-	o.MemTableBytes = cmp.Or(o.MemTableBytes, 32<<20)
-	o.LogFileBytes = cmp.Or(o.LogFileBytes, 16<<20)
+	o.MemTableBytes = cmp.Or(o.MemTableBytes, varyByNode(32<<20, o.NodeID))
+	o.LogFileBytes = cmp.Or(o.LogFileBytes, varyByNode(16<<20, o.NodeID))
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 16<<20)
 	o.SnapshotChunkBytes = cmp.Or(o.SnapshotChunkBytes, 1<<20)
 	return o, nil
+}
+
+// varyByNode returns 13/16 to 19/16 of byteCount, and different sizes for neighboring node ids. With equal sizes, all replicas
+// of a group would flush and compact at the same time, so that no quorum is undisturbed and shared cores are full.
+func varyByNode(byteCount int, nodeID uint32) int {
+	const stepCount, minSixteenths = 7, 13
+	return byteCount / 16 * (minSixteenths + int((nodeID-1)%stepCount))
 }

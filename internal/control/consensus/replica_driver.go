@@ -23,7 +23,7 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 		archive: archiveFiles{files: map[*protocol.Segment]segmentFile{}}, termRandom: *newRandom(),
 	}
 	r.status.Store(&Status{})
-	r.applyTask = h.options.Runtime.NewTask("apply", r.runApplyTask)
+	r.applyTask = h.options.Runtime.NewTask("apply", (&catchUp{replica: r}).runApplyTask)
 	r.snapshotTask = h.options.Runtime.NewTask("snapshot", r.runSnapshotTask)
 	r.scrubTask = h.options.Runtime.NewTask("scrub", r.runScrubTask)
 	r.archiveTask = h.options.Runtime.NewTask("archive", r.runArchiveTask)

@@ -20,7 +20,7 @@ const (
 	Urgent
 )
 
-// The fractions of its full rate that work keeps under any load, so it always finishes.
+// The fractions of its full rate that work keeps, so it always finishes. Only a saturation defers it, for some seconds.
 const (
 	MinShare       = 1.0 / 32
 	MinUrgentShare = 1.0 / 8
@@ -65,6 +65,8 @@ type Budget struct {
 	reduction            float64   // 1 minus the share
 	updatedAt            time.Time
 	usedAt, urgentUsedAt time.Time
+	hasRequests          bool // at the last update
+	saturation           saturation
 }
 
 // RecordRequests counts foreground work whose latency the node does not measure.
@@ -92,6 +94,11 @@ func (b *Budget) RecordWrite(elapsed time.Duration) {
 
 // UseShare returns the share for work of priority, which the caller is about to do.
 func (b *Budget) UseShare(priority Priority, now time.Time) float64 {
+	return b.useShare(priority, MinShare, now)
+}
+
+// useShare is UseShare for work that keeps minShare.
+func (b *Budget) useShare(priority Priority, minShare float64, now time.Time) float64 {
 	if b == nil {
 		return 1
 	}
@@ -101,12 +108,25 @@ func (b *Budget) UseShare(priority Priority, now time.Time) float64 {
 	b.usedAt = now
 	switch {
 	case priority == Urgent:
-		b.urgentUsedAt = now
-		return max(share, MinUrgentShare)
+		b.urgentUsedAt, share = now, max(share, MinUrgentShare)
 	case share < 1 && now.Sub(b.urgentUsedAt) < updateInterval:
-		return max(share*displacedFraction, MinShare)
+		share *= displacedFraction
 	}
-	return share
+	return max(share, minShare) * b.updateSaturationFactor(now)
+}
+
+// ObserveSaturationFactor returns the fraction of its rate for work that has no share, because it must keep up with the writes.
+func (b *Budget) ObserveSaturationFactor(now time.Time) float64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.updateSaturationFactor(now)
+}
+
+func (b *Budget) updateSaturationFactor(now time.Time) float64 {
+	if !b.hasRequests || b.ReadCoreTimes == nil {
+		return 1
+	}
+	return b.saturation.updateFactor(now, b.ReadCoreTimes)
 }
 
 // ObserveShare returns the current share. The node calls it every second or so, to learn the latencies without background work.
@@ -139,8 +159,8 @@ func (b *Budget) NewThrottle(priority Priority, coreCount int) *pace.Throttle {
 	if priority == Urgent {
 		return pace.NewScaledThrottle(coreCount, func(now time.Time) float64 { return b.UseShare(Urgent, now) })
 	}
-	getShare := func(now time.Time) float64 { return max(b.UseShare(Normal, now), minYieldingShare) }
-	return pace.NewYieldingThrottle(coreCount, getShare, (&lowPriorityThreads{jobs: make(chan func())}).runJob)
+	getShare := func(now time.Time) float64 { return b.useShare(Normal, minYieldingShare, now) }
+	return pace.NewYieldingThrottle(coreCount, getShare, NewLowPriorityThreads().RunJob)
 }
 
 func (b *Budget) updateShare(now time.Time) float64 {
@@ -171,7 +191,7 @@ func (b *Budget) updateShare(now time.Time) float64 {
 	default:
 		share = min(2*share, 1)
 	}
-	b.reduction, b.updatedAt = 1-share, now
+	b.reduction, b.updatedAt, b.hasRequests = 1-share, now, hasRequests
 	return share
 }
 
@@ -182,6 +202,5 @@ func (b *Budget) sampleCores(hasRequests bool) (areBusy bool) {
 	if hasRequests && b.ReadCoreTimes != nil {
 		b.coreTimes = b.ReadCoreTimes()
 	}
-	total := b.coreTimes.Total - previous.Total
-	return previous.Total > 0 && total > 0 && b.coreTimes.Idle-previous.Idle < minIdleFraction*total
+	return b.coreTimes.hasLessIdleSince(previous, minIdleFraction)
 }

@@ -17,6 +17,15 @@ type testNode struct {
 
 func newTestNode() *testNode { return &testNode{now: time.Unix(1e9, 0)} }
 
+func (n *testNode) simulateCores(idleFraction *float64) {
+	times, readAt := CoreTimes{Total: 1}, n.now
+	n.ReadCoreTimes = func() CoreTimes {
+		seconds := n.now.Sub(readAt).Seconds()
+		times, readAt = CoreTimes{times.Idle + *idleFraction*seconds, times.Total + seconds}, n.now
+		return times
+	}
+}
+
 func (n *testNode) recordWrites(latency time.Duration) {
 	for range 100 {
 		n.RecordWrite(latency)
@@ -84,13 +93,9 @@ func TestBaselineAcceptsALoadThatRoseDuringTheWork(t *testing.T) {
 
 func TestBusyCoresLowerTheShareOnlyOfANodeWithRequests(t *testing.T) {
 	node, idleFraction := newTestNode(), 0.5
-	var times CoreTimes
-	node.ReadCoreTimes = func() CoreTimes {
-		times = CoreTimes{times.Idle + idleFraction, times.Total + 1}
-		return times
-	}
+	node.simulateCores(&idleFraction)
 	require.InDelta(t, 1, node.runWorkAt(20, time.Millisecond), 0)
-	idleFraction = 0.1
+	idleFraction = 0.15
 	require.InDelta(t, MinShare, node.runWorkAt(5, time.Millisecond), 0)
 	for range 5 {
 		node.now = node.now.Add(updateInterval)
@@ -133,4 +138,22 @@ func TestOnlyNormalWorkAtAReducedShareRunsAtLowPriority(t *testing.T) {
 	require.Equal(t, ownNiceness, measureNiceness(loaded.NewThrottle(Urgent, 4)))
 	require.Equal(t, ownNiceness, measureNiceness((&Budget{}).NewThrottle(Normal, 4)))
 	require.Equal(t, ownNiceness, measureNiceness(nil))
+}
+
+func TestSaturatedCoresDeferAllWorkForABoundedTime(t *testing.T) {
+	node, idleFraction := newTestNode(), 0.2
+	node.simulateCores(&idleFraction)
+	node.serveWithoutWork(time.Millisecond)
+	require.InDelta(t, MinShare, node.runWorkAt(8, time.Millisecond), 0)
+
+	idleFraction = 0.05
+	require.InDelta(t, MinShare*minSaturationFactor, node.runWorkAt(1, time.Millisecond), 0)
+	require.InDelta(t, MinUrgentShare*minSaturationFactor, node.UseShare(Urgent, node.now), 0)
+	require.InDelta(t, minSaturationFactor, node.ObserveSaturationFactor(node.now), 0)
+	idleFraction = 0.2
+	require.InDelta(t, MinShare, node.runWorkAt(3, time.Millisecond), 0)
+
+	idleFraction = 0
+	meanShare, _ := node.runWork(2000, func(float64) time.Duration { return time.Millisecond })
+	require.Greater(t, meanShare, MinShare*2/3, "in a lasting overload")
 }

@@ -24,3 +24,9 @@ func ReadCoreTimes() (times CoreTimes) {
 	}
 	return times
 }
+
+// hasLessIdleSince reports whether under fraction of the time since previous was idle. It is false if either is zero.
+func (t CoreTimes) hasLessIdleSince(previous CoreTimes, fraction float64) bool {
+	total := t.Total - previous.Total
+	return previous.Total > 0 && total > 0 && t.Idle-previous.Idle < fraction*total
+}

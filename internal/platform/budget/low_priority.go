@@ -14,11 +14,15 @@ const (
 	threadIdleTimeout = 10 * time.Second
 )
 
-// lowPriorityThreads runs jobs on threads that the kernel schedules after those that serve requests, also in other processes.
+// LowPriorityThreads runs jobs on threads that the kernel schedules after those that serve requests, also in other processes.
 // Without a privilege, a thread cannot regain its priority, so each runs only these jobs and then ends.
-type lowPriorityThreads struct{ jobs chan func() }
+type LowPriorityThreads struct{ jobs chan func() }
 
-func (l *lowPriorityThreads) runJob(job func()) {
+// NewLowPriorityThreads starts no thread before the first job.
+func NewLowPriorityThreads() *LowPriorityThreads { return &LowPriorityThreads{jobs: make(chan func())} }
+
+// RunJob returns once job has. Concurrent jobs do not wait for each other.
+func (l *LowPriorityThreads) RunJob(job func()) {
 	finished := make(chan struct{})
 	runAndSignal := func() {
 		job()
@@ -32,7 +36,7 @@ func (l *lowPriorityThreads) runJob(job func()) {
 	<-finished
 }
 
-func (l *lowPriorityThreads) serveJobs(job func()) {
+func (l *LowPriorityThreads) serveJobs(job func()) {
 	runtime.LockOSThread() // It is never unlocked, so the thread ends with this goroutine.
 	// After a failure, the thread keeps its priority, which costs only latency.
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, getNiceness()+nicenessIncrement)
