@@ -98,7 +98,7 @@ func (g *gatewayProcess) drainTasks() {
 // requestInput implements inflight.Input.
 type requestInput struct{ arrivalTime time.Time }
 
-func (requestInput) IsDisconnected(*eventloop.Task) bool { return false }
+func (requestInput) IsDisconnected(eventloop.Waker) bool { return false }
 func (requestInput) IsBatched() bool                     { return false }
 func (i requestInput) GetArrivalTime() time.Time         { return i.arrivalTime }
 

@@ -65,6 +65,7 @@ func NewScheduler(loop *eventloop.Loop, coreCount int, budgetBytes int64, delayC
 		return nil, fmt.Errorf("memory budget is %d bytes; the minimum is %d", budgetBytes, minMemoryBudget)
 	}
 	s := &Scheduler{requests: fairshare.NewPool(maxRequests), memory: fairshare.NewPool(budgetBytes), delayCounter: delayCounter}
+	s.congestion.leaders.Store(&map[uint32]*leaderLatency{})
 	s.starts.initialize(loop, s.requests, coreCount)
 	s.refusals = rate.NewLimiter(rate.Limit(refusalsPerCoreSecond*coreCount), startsPerChunkOfCore*coreCount)
 	s.work.minRate = float64(minCostPerCoreSecond * max(coreCount, minCoreCount))
@@ -101,14 +102,14 @@ func (s *Scheduler) AdmitWorkers(tenantID uint64, count int) (lease fairshare.Le
 
 // Client is the sender of a request.
 type Client interface {
-	// IsDisconnected reports whether the client has reset its connection. If not, doing so wakes task.
-	IsDisconnected(task *eventloop.Task) bool
+	// IsDisconnected reports whether the client has reset its connection. If not, doing so wakes waiter.
+	IsDisconnected(waiter eventloop.Waker) bool
 }
 
 // HalfClosingClient is a Client that ends its input when it times out, but may also do so and still read the response.
 type HalfClosingClient interface {
-	// HasInputEnded reports whether the client has sent a FIN or a reset. If not, doing so wakes task.
-	HasInputEnded(task *eventloop.Task) bool
+	// HasInputEnded reports whether the client has sent a FIN or a reset. If not, doing so wakes waiter.
+	HasInputEnded(waiter eventloop.Waker) bool
 }
 
 // Request describes who waits, and for how long.
@@ -118,7 +119,7 @@ type Request struct {
 	Client   Client // may be nil
 	// Deadline is that of the response. A wait takes at most half of the time until then, which leaves as much for the work.
 	Deadline time.Time
-	// Age is at least the time since the request arrived. Only WaitToStart needs it.
+	// Age is at least the time since the request arrived. Only a Waiter needs it.
 	Age time.Duration
 	// Timeout, unless 0, is the time that remains of the caller's own timeout. No wait outlasts it.
 	Timeout time.Duration
@@ -127,19 +128,18 @@ type Request struct {
 // IsAbandoned reports whether nobody waits for the response.
 func (r Request) IsAbandoned() bool { return r.Client != nil && r.Client.IsDisconnected(r.Task) }
 
-func (r Request) hasInputEnded() bool {
+func (r Request) hasInputEnded(waiter eventloop.Waker) bool {
 	if client, ok := r.Client.(HalfClosingClient); ok {
-		return client.HasInputEnded(r.Task)
+		return client.HasInputEnded(waiter)
 	}
-	return r.IsAbandoned()
+	return r.Client != nil && r.Client.IsDisconnected(waiter)
 }
 
-func (r Request) getWaitDeadline() time.Time {
-	now := time.Now()
+func (r Request) getWaitDeadline(now time.Time) time.Time {
 	maxWait := r.Deadline.Sub(now) / 2
 	return now.Add(min(maxWait, cmp.Or(r.Timeout, maxWait)))
 }
 
 func (r Request) waitUntil(isGranted func() bool) {
-	r.Task.WaitUntil(r.getWaitDeadline(), func() bool { return isGranted() || r.IsAbandoned() })
+	r.Task.WaitUntil(r.getWaitDeadline(time.Now()), func() bool { return isGranted() || r.IsAbandoned() })
 }

@@ -17,7 +17,7 @@ var busyFlow, quietFlow = flowKey{1, RequestWork}, flowKey{2, RequestWork}
 
 type fakeClient struct{ isDisconnected atomic.Bool }
 
-func (c *fakeClient) IsDisconnected(*eventloop.Task) bool { return c.isDisconnected.Load() }
+func (c *fakeClient) IsDisconnected(eventloop.Waker) bool { return c.isDisconnected.Load() }
 
 func startScheduler(t testing.TB) (*Scheduler, Request) {
 	loop, err := eventloop.New()

@@ -1,7 +1,7 @@
 package admission
 
 import (
-	"sync"
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +24,7 @@ const (
 // congestionDetector finds out whether the store has spare capacity. All lookups are equal work, and pass the
 // queues of the event loop, the CPU and a control node, so their latency shows the length of those.
 type congestionDetector struct {
-	leaders                sync.Map // of *leaderLatency, by node id
+	leaders                atomic.Pointer[map[uint32]*leaderLatency] // by node id; replaced, never changed
 	lookupCount, slowCount atomic.Int64
 	windowStart            atomic.Int64 // an eventloop.Instant
 	windowCount            atomic.Int64
@@ -41,17 +41,25 @@ type leaderLatency struct {
 // RecordLookup takes the latency of a successful index lookup at the node leaderID that ended at now.
 func (s *Scheduler) RecordLookup(leaderID uint32, latency time.Duration, now time.Time) {
 	d := &s.congestion
-	stored, exists := d.leaders.Load(leaderID)
-	if !exists {
-		created := &leaderLatency{}
-		created.baseline.Store(int64(latency))
-		stored, _ = d.leaders.LoadOrStore(leaderID, created)
-	}
 	d.lookupCount.Add(1)
-	if stored.(*leaderLatency).addLookup(latency) {
+	if d.getLeader(leaderID, latency).addLookup(latency) {
 		d.slowCount.Add(1)
 	}
 	s.finishWindowIfDue(now)
+}
+
+// getLeader makes latency the baseline of a new leader.
+func (d *congestionDetector) getLeader(leaderID uint32, latency time.Duration) *leaderLatency {
+	for {
+		known := d.leaders.Load()
+		if found := (*known)[leaderID]; found != nil {
+			return found
+		}
+		extended := maps.Clone(*known)
+		extended[leaderID] = &leaderLatency{}
+		extended[leaderID].baseline.Store(int64(latency))
+		d.leaders.CompareAndSwap(known, &extended)
+	}
 }
 
 func (l *leaderLatency) addLookup(latency time.Duration) (isSlow bool) {
@@ -77,8 +85,7 @@ func (l *leaderLatency) addLookup(latency time.Duration) (isSlow bool) {
 func (d *congestionDetector) updateBaselines() {
 	var steady []*leaderLatency
 	var hasFastLookup bool
-	for _, stored := range d.leaders.Range {
-		l := stored.(*leaderLatency)
+	for _, l := range *d.leaders.Load() {
 		l.baseline.Add(int64(distanceWindowCount * baselineDrift))
 		count, sum, lowest := l.slowCount.Swap(0), l.slowSum.Swap(0), l.slowMin.Load()
 		if l.hasFastLookup.Swap(false) {

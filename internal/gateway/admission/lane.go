@@ -29,6 +29,14 @@ type LaneID struct {
 	IsWrite bool
 }
 
+// getKey is a faster key of a map than the struct.
+func (id LaneID) getKey() uint64 {
+	if id.IsWrite {
+		return uint64(id.GroupID) | 1<<32
+	}
+	return uint64(id.GroupID)
+}
+
 // lane has a window and a backlog of its own, so a stalled or slow index group delays only its own requests.
 // The start queue's mutex guards the fields that are not atomic.
 type lane struct {
@@ -44,7 +52,7 @@ type lane struct {
 
 type tenantQueue struct {
 	tenantID uint64
-	waiters  list.List // of *startWaiter, by arrival
+	waiters  list.List // of *Waiter, by arrival
 	// firstTimely follows the waiters that have been passed over as late. It is nil if all have.
 	firstTimely       *list.Element
 	heldCount, weight int64
@@ -52,16 +60,6 @@ type tenantQueue struct {
 	timeout   time.Duration
 	lastTurn  uint64
 	heapIndex int
-}
-
-type startWaiter struct {
-	task                *eventloop.Task
-	queue               *tenantQueue
-	element             *list.Element // nil once it has left the backlog
-	arrivedAt, queuedAt eventloop.Instant
-	expiresAt           atomic.Int64  // an eventloop.Instant, which only decreases
-	timeout             time.Duration // the caller's own, or 0
-	isGranted           atomic.Bool
 }
 
 func (l *lane) getWeight(tenantID uint64) *atomic.Int32 { return &l.weights[tenantID%weightCount] }
@@ -75,7 +73,7 @@ func (l *lane) getTenant(tenantID uint64) *tenantQueue {
 	return queue
 }
 
-func (l *lane) addWaiter(waiter *startWaiter) {
+func (l *lane) addWaiter(waiter *Waiter) {
 	queue := waiter.queue
 	l.waiterCount.Add(1)
 	if queue.timeout > 0 && queue.firstTimely != nil && time.Duration(waiter.queuedAt-waiter.arrivedAt) > minWait {
@@ -94,7 +92,7 @@ func (l *lane) addWaiter(waiter *startWaiter) {
 	}
 }
 
-func (l *lane) removeWaiter(waiter *startWaiter) {
+func (l *lane) removeWaiter(waiter *Waiter) {
 	l.waiterCount.Add(-1)
 	queue := waiter.queue
 	if queue.firstTimely == waiter.element {
@@ -124,19 +122,17 @@ func (l *lane) isNextTenantUnderShare() bool {
 	return l.turns[0].getDemand() <= l.baseSize*(1+l.meanBytes/weightedBytesPerCost)/int64(len(l.tenants))
 }
 
-// grantNext starts a request of the tenant that holds the least. The lane has waiters.
-// It returns how long that tenant's oldest request has waited, and whether it was passed over.
-func (l *lane) grantNext(now eventloop.Instant) (oldestWait time.Duration, isReordered bool) {
+// grantNext gives a slot to a waiter of the tenant that holds the least. The lane has waiters.
+// It also returns that tenant's oldest one, which may have been passed over.
+func (l *lane) grantNext(now eventloop.Instant) (waiter, oldest *Waiter) {
 	queue := l.turns[0]
-	oldest := queue.waiters.Front().Value.(*startWaiter)
-	waiter := l.selectWaiter(queue, now)
+	waiter, oldest = l.selectWaiter(queue, now), queue.waiters.Front().Value.(*Waiter)
 	l.turnCount++
 	queue.heldCount, queue.lastTurn = queue.heldCount+1, l.turnCount
 	l.inFlightCount.Add(1)
 	l.removeWaiter(waiter)
-	waiter.isGranted.Store(true)
-	waiter.task.Wake()
-	return time.Duration(now - oldest.queuedAt), waiter != oldest
+	waiter.isGranted = true
+	return waiter, oldest
 }
 
 // selectWaiter keeps the order of arrival, unless that would make every request late, and not only the excess.
@@ -144,15 +140,15 @@ func (l *lane) grantNext(now eventloop.Instant) (oldestWait time.Duration, isReo
 // If the clients' timeout is known, the oldest waiter that can still meet it starts, because each timeout costs a
 // connection. Otherwise the newest one does, which suits any timeout. A backlog that a stall has aged, and that
 // takes little time to start, stays in order.
-func (l *lane) selectWaiter(queue *tenantQueue, now eventloop.Instant) *startWaiter {
+func (l *lane) selectWaiter(queue *tenantQueue, now eventloop.Instant) *Waiter {
 	isLate := func(element *list.Element) bool {
-		waiter := element.Value.(*startWaiter)
+		waiter := element.Value.(*Waiter)
 		return time.Duration(now-waiter.arrivedAt) > l.getOrderedWait(cmp.Or(waiter.timeout, queue.timeout))
 	}
 	selected, waiterCount := queue.waiters.Front(), l.waiterCount.Load()
 	switch {
 	case !isLate(selected):
-	case cmp.Or(selected.Value.(*startWaiter).timeout, queue.timeout) > 0:
+	case cmp.Or(selected.Value.(*Waiter).timeout, queue.timeout) > 0:
 		for queue.firstTimely != nil && isLate(queue.firstTimely) {
 			queue.firstTimely = queue.firstTimely.Next()
 		}
@@ -161,7 +157,7 @@ func (l *lane) selectWaiter(queue *tenantQueue, now eventloop.Instant) *startWai
 	case l.mayOvertake.Load() || float64(waiterCount) > l.rate*l.getOrderedWait(0).Seconds()/2:
 		selected = queue.waiters.Back()
 	}
-	return selected.Value.(*startWaiter)
+	return selected.Value.(*Waiter)
 }
 
 // getOrderedWait returns the longest wait after which a response is in time. timeout is 0 if it is unknown.

@@ -54,10 +54,17 @@ type workload struct {
 	maxRefusalTime                                   time.Duration
 }
 
-type closingClient struct{ hasClosed bool }
+type closingClient struct {
+	hasClosed bool
+	waiter    eventloop.Waker
+}
 
-func (*closingClient) IsDisconnected(*eventloop.Task) bool  { return false }
-func (c *closingClient) HasInputEnded(*eventloop.Task) bool { return c.hasClosed }
+func (*closingClient) IsDisconnected(eventloop.Waker) bool { return false }
+
+func (c *closingClient) HasInputEnded(waiter eventloop.Waker) bool {
+	c.waiter = waiter
+	return c.hasClosed
+}
 
 func runModel(t *testing.T, run func(*testing.T, *model)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -73,6 +80,7 @@ func runModel(t *testing.T, run func(*testing.T, *model)) {
 				require.Zero(t, l.inFlightCount.Load())
 				require.Empty(t, l.tenants)
 			}
+			require.Empty(t, m.starts.expiries)
 		}()
 		run(t, m)
 	})
@@ -96,9 +104,9 @@ func (m *model) offerLoad(duration time.Duration, workloads ...*workload) {
 }
 
 func (m *model) serveRequest(task *eventloop.Task, w *workload, tenantID uint64) {
-	arrivedAt, client, b := time.Now(), &closingClient{}, w.backend
+	arrivedAt, client, b := time.Now(), &closingClient{waiter: task}, w.backend
 	if w.closeTimeout > 0 {
-		timer := m.loop.NewTimer(func() { client.hasClosed = true; task.Wake() })
+		timer := m.loop.NewTimer(func() { client.hasClosed = true; client.waiter.Wake() })
 		timer.Set(arrivedAt.Add(w.closeTimeout))
 		defer timer.Stop()
 	}
@@ -264,9 +272,9 @@ func TestToolWithAFixedConcurrencyIsServedInOrder(t *testing.T) {
 	require.Same(t, waiters[0], l.selectWaiter(l.turns[0], int64(3*time.Second)))
 }
 
-func addWaiters(l *lane, count int, interval, timeout time.Duration) (waiters []*startWaiter) {
+func addWaiters(l *lane, count int, interval, timeout time.Duration) (waiters []*Waiter) {
 	for index := range count {
-		waiters = append(waiters, &startWaiter{queue: l.getTenant(1), arrivedAt: int64(index) * int64(interval), timeout: timeout})
+		waiters = append(waiters, &Waiter{queue: l.getTenant(1), arrivedAt: int64(index) * int64(interval), timeout: timeout})
 		l.addWaiter(waiters[index])
 	}
 	return waiters

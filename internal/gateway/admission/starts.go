@@ -21,6 +21,7 @@ const (
 	maxChunkDivisor      = 16
 	// From this many requests per second, waiting takes over a tenth of the time.
 	minOvertakingRateOfCore = 10_000
+	maxOvertakingLatency    = 100 * time.Millisecond
 
 	// A lane leaves as many of maxRequests free as it holds, up to laneHeadroom.
 	laneHeadroom = maxRequests / 4
@@ -39,7 +40,7 @@ type startQueue struct {
 	requests              *fairshare.Pool
 	coreCount             int
 	overload              overloadDetector
-	lanes                 atomic.Pointer[map[LaneID]*lane] // replaced, never changed
+	lanes                 atomic.Pointer[map[uint64]*lane] // replaced, never changed
 
 	polledAt, startCount atomic.Int64 // of the current cycle
 	waiterCount          atomic.Int64
@@ -48,29 +49,32 @@ type startQueue struct {
 
 	mutex        sync.Mutex
 	turns        []*lane // which include those with waiters
-	chunkDivisor int     // 0 means 1
+	expiries     map[eventloop.Instant]*expiry
+	chunkDivisor int // 0 means 1
 }
 
 func (q *startQueue) initialize(loop *eventloop.Loop, requests *fairshare.Pool, coreCount int) {
 	q.loop, q.requests, q.coreCount = loop, requests, coreCount
 	q.timer, q.fullLanesTimer = loop.NewTimer(q.startChunk), loop.NewTimer(q.scheduleChunk)
-	q.lanes.Store(&map[LaneID]*lane{})
+	q.lanes.Store(&map[uint64]*lane{})
+	q.expiries = map[eventloop.Instant]*expiry{}
 	q.overload.reset(eventloop.GetInstant())
 }
 
 func (q *startQueue) getLane(id LaneID) *lane {
-	if found := (*q.lanes.Load())[id]; found != nil {
+	if found := (*q.lanes.Load())[id.getKey()]; found != nil {
 		return found
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	lanes := maps.Clone(*q.lanes.Load())
-	if lanes[id] == nil {
-		lanes[id] = &lane{tenants: map[uint64]*tenantQueue{}}
-		lanes[id].reset(eventloop.GetInstant())
+	if lanes[id.getKey()] == nil {
+		created := &lane{tenants: map[uint64]*tenantQueue{}}
+		created.reset(id, eventloop.GetInstant())
+		lanes[id.getKey()] = created
 		q.lanes.Store(&lanes)
 	}
-	return lanes[id]
+	return lanes[id.getKey()]
 }
 
 func (q *startQueue) hasRoom(l *lane) bool {
@@ -106,54 +110,19 @@ func (q *startQueue) isCycleShort() bool {
 // CountWaiters returns the length of the backlog. It is 0 while the gateway has spare capacity and no group is stalled.
 func (s *Scheduler) CountWaiters() int { return int(s.starts.waiterCount.Load()) }
 
-// WaitToStart returns a slot in the tenant's turn, or refuses. A refused request has had no effect.
-func (s *Scheduler) WaitToStart(request Request, laneID LaneID) (Slot, error) {
-	q := &s.starts
-	l := q.getLane(laneID)
-	waiter := s.enqueueWaiter(l, request)
-	q.waitForGrant(waiter, request)
-	if !waiter.isGranted.Load() && q.cancelWaiter(l, waiter) {
-		return Slot{}, ErrNotStarted
-	}
-	slot := Slot{starts: q, lane: l, tenant: waiter.queue, tenantID: request.TenantID}
-	if request.IsAbandoned() {
-		slot.Release()
-		return slot, ErrAbandoned
-	}
-	return slot, nil
-}
-
-// enqueueWaiter refuses the tenant's oldest waiter if the backlog is too long, and the tenant has its share of it.
-func (s *Scheduler) enqueueWaiter(l *lane, request Request) *startWaiter {
-	q, now := &s.starts, eventloop.GetInstant()
-	waiter := &startWaiter{task: request.Task, arrivedAt: now - int64(request.Age), queuedAt: now, timeout: request.Timeout}
-	if request.Timeout > 0 {
-		waiter.timeout += request.Age
-	}
-	waiter.expiresAt.Store(eventloop.ConvertTime(request.getWaitDeadline()))
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	waiter.queue = l.getTenant(request.TenantID)
-	shouldShed := s.shouldShedTenant(waiter.queue, now)
+func (q *startQueue) addWaiter(w *Waiter) {
+	l := w.lane
 	if l.waiterCount.Load() == 0 && !slices.Contains(q.turns, l) {
 		q.turns = append(q.turns, l)
 	}
-	l.addWaiter(waiter)
-	if shouldShed {
-		oldest := waiter.queue.waiters.Front().Value.(*startWaiter)
-		l.removeWaiter(oldest)
-		oldest.expiresAt.Store(now)
-		oldest.task.Wake()
-	} else {
-		q.waiterCount.Add(1)
-	}
+	l.addWaiter(w)
+	q.waiterCount.Add(1)
 	if q.hasRoom(l) {
 		q.isCycleLimited.Store(true)
 	}
 	if !q.isScheduled.Swap(true) {
-		q.timer.Set(eventloop.ConvertInstant(now))
+		q.timer.Set(eventloop.ConvertInstant(w.queuedAt))
 	}
-	return waiter
 }
 
 func (s *Scheduler) shouldShedTenant(queue *tenantQueue, now eventloop.Instant) bool {
@@ -161,7 +130,7 @@ func (s *Scheduler) shouldShedTenant(queue *tenantQueue, now eventloop.Instant) 
 	if waiterCount < sheddingWaiterCount || queue.waiters.Len() == 0 {
 		return false
 	}
-	isLate := time.Duration(now-queue.waiters.Front().Value.(*startWaiter).queuedAt) > defaultTimeout
+	isLate := time.Duration(now-queue.waiters.Front().Value.(*Waiter).queuedAt) > defaultTimeout
 	if !isLate && waiterCount < maxWaiterCount {
 		return false
 	}
@@ -169,49 +138,6 @@ func (s *Scheduler) shouldShedTenant(queue *tenantQueue, now eventloop.Instant) 
 		tenantCount += len(l.turns)
 	}
 	return queue.waiters.Len()*tenantCount >= waiterCount && s.shouldShed(waiterCount)
-}
-
-// waitForGrant returns early if the waiter expires or its client leaves. A FIN that arrives within minWait may be
-// from a client that only half-closes, so its request is still served unless the backlog is longer than that.
-func (q *startQueue) waitForGrant(waiter *startWaiter, request Request) {
-	for hasEnded := false; !waiter.isGranted.Load(); {
-		expiresAt, now := waiter.expiresAt.Load(), eventloop.GetInstant()
-		if now >= expiresAt {
-			return
-		}
-		if !hasEnded && request.hasInputEnded() {
-			hasEnded = true
-			q.recordHangup(waiter, time.Duration(now-waiter.queuedAt))
-			continue
-		}
-		request.Task.WaitUntil(eventloop.ConvertInstant(expiresAt), func() bool {
-			return waiter.isGranted.Load() || waiter.expiresAt.Load() != expiresAt || !hasEnded && request.hasInputEnded()
-		})
-	}
-}
-
-func (q *startQueue) recordHangup(waiter *startWaiter, waitTime time.Duration) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.overload.hangupCount.Add(1)
-	waiter.expiresAt.Store(min(waiter.expiresAt.Load(), waiter.queuedAt+int64(minWait)))
-	if waitTime >= minWait {
-		waiter.queue.recordTimeout(waitTime + time.Duration(waiter.queuedAt-waiter.arrivedAt))
-	}
-}
-
-// cancelWaiter reports false if the waiter has been granted.
-func (q *startQueue) cancelWaiter(l *lane, waiter *startWaiter) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if waiter.isGranted.Load() {
-		return false
-	}
-	if waiter.element != nil {
-		l.removeWaiter(waiter)
-		q.waiterCount.Add(-1)
-	}
-	return true
 }
 
 // scheduleChunk waits for the next tick of a paced loop, so that the requests share their rounds.
@@ -255,7 +181,7 @@ func (q *startQueue) updateLanes(now eventloop.Instant) {
 		rate += l.rate
 	}
 	for _, l := range q.turns {
-		l.mayOvertake.Store(rate >= float64(minOvertakingRateOfCore*q.coreCount) && l.rate > 0 && l.latency < targetQueueingDelay)
+		l.mayOvertake.Store(rate >= float64(minOvertakingRateOfCore*q.coreCount) && l.rate > 0 && l.latency < maxOvertakingLatency)
 	}
 }
 
@@ -270,10 +196,11 @@ func (q *startQueue) grantWaiters(maxCount int) (hasMore bool) {
 			fullCount++
 			continue
 		}
-		if oldestWait, isReordered := l.grantNext(now); oldestWait >= minWait && l.rate > 0 {
-			q.overload.recordStart(now, isReordered)
+		granted, oldest := l.grantNext(now)
+		if time.Duration(now-oldest.queuedAt) >= minWait && l.rate > 0 {
+			q.overload.recordStart(now, granted != oldest)
 		}
-		q.waiterCount.Add(-1)
+		q.endWait(granted)
 		fullCount, maxCount = 0, maxCount-1
 	}
 	q.turns = slices.DeleteFunc(append(q.turns[index:], q.turns[:index]...), func(l *lane) bool { return len(l.turns) == 0 })

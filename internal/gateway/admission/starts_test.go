@@ -60,11 +60,12 @@ func TestNewRequestOvertakesTheBacklogOnlyAtAHighRate(t *testing.T) {
 		runModel(t, func(t *testing.T, m *model) {
 			l := m.starts.getLane(readLane)
 			l.rate, l.latency = rate, time.Millisecond
-			waiter := m.enqueueWaiter(l, Request{TenantID: 1, Deadline: time.Now().Add(time.Hour)})
+			waiter := m.NewWaiter(Request{TenantID: 1, Deadline: time.Now().Add(time.Hour)}, readLane)
+			waiter.Enqueue(eventloop.WorkFunc(func(*eventloop.Task) {}))
 			m.starts.updateLanes(eventloop.GetInstant())
 			slot, ok := m.TryStart(1, readLane, false)
 			slot.Release()
-			m.starts.cancelWaiter(l, waiter)
+			m.starts.refuseWaiter(waiter)
 			require.Equal(t, expected, ok)
 		})
 	}

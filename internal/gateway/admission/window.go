@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// The target latency is targetQueueingDelay above baselineFactor times the baseline.
-	targetQueueingDelay = 100 * time.Millisecond
-	baselineFactor      = 1.5
+	// The target latency is a queueing delay above baselineFactor times the baseline. Writes wait for their rounds.
+	readQueueingDelay, writeQueueingDelay = 100 * time.Millisecond, 100 * time.Millisecond
+	baselineFactor                        = 1.5
 	// A higher latency enters the baseline with a weight of 1/baselineRiseDivisor.
 	baselineRiseDivisor = 4
 
@@ -40,6 +40,8 @@ type window struct {
 	sampleCount, latencySum, byteSum atomic.Int64
 	resizeAt                         atomic.Int64 // an eventloop.Instant
 
+	queueingDelay time.Duration
+
 	// The start queue's mutex guards these.
 	resizedAt                  eventloop.Instant
 	rate                       float64 // requests per second
@@ -47,7 +49,10 @@ type window struct {
 	meanBytes, floor, baseSize int64
 }
 
-func (w *window) reset(now eventloop.Instant) {
+func (w *window) reset(id LaneID, now eventloop.Instant) {
+	if w.queueingDelay = readQueueingDelay; id.IsWrite {
+		w.queueingDelay = writeQueueingDelay
+	}
 	w.floor, w.baseSize, w.resizedAt = maxFloor, maxOpenSize, now
 	w.size.Store(w.baseSize)
 	w.resizeAt.Store(now + int64(minSampleTime))
@@ -100,5 +105,5 @@ func (w *window) updateTarget(inServiceCount float64) time.Duration {
 	} else if inServiceCount <= 1.25*float64(w.floor) {
 		w.baseline += (w.latency - w.baseline) / baselineRiseDivisor
 	}
-	return targetQueueingDelay + time.Duration(baselineFactor*float64(w.baseline))
+	return w.queueingDelay + time.Duration(baselineFactor*float64(w.baseline))
 }

@@ -11,7 +11,7 @@ import (
 type FixedArrival time.Time
 
 // IsDisconnected implements inflight.Input.
-func (FixedArrival) IsDisconnected(*eventloop.Task) bool { return false }
+func (FixedArrival) IsDisconnected(eventloop.Waker) bool { return false }
 
 // IsBatched implements inflight.Input.
 func (FixedArrival) IsBatched() bool { return false }

@@ -74,7 +74,7 @@ func Start(t *testing.T) *gateway.Gateway {
 
 type promptInput struct{}
 
-func (promptInput) IsDisconnected(*eventloop.Task) bool { return false }
+func (promptInput) IsDisconnected(eventloop.Waker) bool { return false }
 
 func (promptInput) IsBatched() bool { return false }
 

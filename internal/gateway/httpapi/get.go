@@ -46,7 +46,7 @@ func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte, 
 	}
 	if query.Has("wait") {
 		waiting, err := parseWait(exchange, tenant.operation, query)
-		if err != nil {
+		if err := cmp.Or(err, tenant.operation.FinishAdmission()); err != nil {
 			return err
 		}
 		return setGetResponse(exchange, &get, waiting.waitForKey(request))

@@ -98,7 +98,13 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 	if exchange.IsPost() && hasKey(path) {
 		err = cmp.Or(checkPostIsCopy(exchange), err)
 	}
-	if err := cmp.Or(httpio.AdmitRequest(exchange, operation, grant.Tenant, key), err, keyErr); err != nil {
+	if err := cmp.Or(httpio.StartAdmission(exchange, operation, grant.Tenant, key), err, keyErr); err != nil {
+		return err
+	}
+	if hasKey(path) && (exchange.IsGet() || exchange.IsHead()) {
+		return startGet(exchange, r, key, query)
+	}
+	if err := operation.FinishAdmission(); err != nil {
 		return err
 	}
 	switch string(path) {
@@ -110,8 +116,6 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 		return serveUsage(exchange, operation, grant.Tenant)
 	}
 	switch {
-	case exchange.IsGet() || exchange.IsHead():
-		return startGet(exchange, r, key, query)
 	case exchange.IsPut():
 		return servePut(exchange, operation, key, query)
 	case exchange.IsDelete():

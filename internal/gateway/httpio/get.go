@@ -24,7 +24,9 @@ type Get struct {
 
 // holder is the httpserver.Holder of a request in either API, and the httpserver.Continuation of a get.
 type holder struct {
-	get Get
+	get     Get
+	resume  eventloop.Work
+	refusal error // of the get's admission
 	gateway.Operation
 }
 
@@ -39,7 +41,7 @@ func BeginOperation(exchange *httpserver.Exchange, core *gateway.Gateway) *gatew
 	return &h.Operation
 }
 
-// StartGet suspends the exchange until the index has answered, unless it returns an error.
+// StartGet follows StartAdmission. It suspends the exchange until the index has answered, unless it returns an error.
 func StartGet(exchange *httpserver.Exchange, request *readpath.GetRequest, get *Get) error {
 	h := exchange.GetHolder().(*holder)
 	if err := h.Reader.PrepareGet(request); err != nil {
@@ -52,9 +54,28 @@ func StartGet(exchange *httpserver.Exchange, request *readpath.GetRequest, get *
 }
 
 // StartWait implements httpserver.Continuation.
-func (h *holder) StartWait(resume eventloop.Work) { h.Reader.StartGet(resume) }
+func (h *holder) StartWait(resume eventloop.Work) {
+	if h.resume = resume; !h.EnterBacklog(h) {
+		h.RunTask(h.Task)
+	}
+}
+
+// RunTask sends the lookup of a get that has left the backlog, or needed none.
+func (h *holder) RunTask(task *eventloop.Task) {
+	h.Task = task
+	if h.refusal = h.FinishAdmission(); h.refusal == nil {
+		h.Reader.StartGet(h.resume)
+	} else {
+		task.GetLoop().Start(h.resume)
+	}
+}
 
 // FinishRequest implements httpserver.Continuation.
 func (h *holder) FinishRequest(exchange *httpserver.Exchange) {
-	h.get.Respond(exchange, &h.get, h.Reader.FinishGet(exchange.Task))
+	h.Task = exchange.Task
+	result := readpath.GetResult{Err: h.refusal}
+	if h.refusal == nil {
+		result = h.Reader.FinishGet()
+	}
+	h.get.Respond(exchange, &h.get, result)
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/corvane/certkv/internal/gateway/inflight"
 )
 
-// AdmitRequest admits operation at the fixed cost of its request. key is nil unless the request is for one key.
-func AdmitRequest(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account, key []byte) error {
+// StartAdmission starts to admit operation at the fixed cost of its request. key is nil unless the request is for one key.
+func StartAdmission(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account, key []byte) error {
 	exchange.SetTenantID(tenant.ID)
 	if len(exchange.GetField(affinity.RequestHeader)) > 0 {
 		if preferred, ok := operation.FindAffinity(tenant); ok {
@@ -23,10 +23,10 @@ func AdmitRequest(exchange *httpserver.Exchange, operation *gateway.Operation, t
 		}
 	}
 	if exchange.IsGet() || exchange.IsHead() {
-		return operation.Admit(tenant, key, admission.ReadCost)
+		return operation.StartAdmission(tenant, key, admission.ReadCost)
 	}
 	_, size := exchange.GetBody()
-	return operation.Admit(tenant, key, admission.GetWriteCost(size))
+	return operation.StartAdmission(tenant, key, admission.GetWriteCost(size))
 }
 
 // RecordOutcome follows the setting of the response to a tenant's request.

@@ -33,7 +33,7 @@ type runningBatch struct {
 	mutex             sync.Mutex
 	chunks            [][]byte          // of encoded responses
 	admissions        []fairshare.Lease // one for each of those responses
-	disconnectWaiters []*eventloop.Task
+	disconnectWaiters []eventloop.Waker
 }
 
 // SetBatch makes the server pass each frame to the Handler, in a task of its own, and respond with their responses.
@@ -122,9 +122,9 @@ func (b *runningBatch) waitForResponses() (chunks [][]byte, admissions []fairsha
 	b.owner.WaitUntil(time.Time{}, func() bool {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if len(b.disconnectWaiters) > 0 && b.connection.IsDisconnected() {
-			for _, task := range b.disconnectWaiters {
-				task.Wake()
+		if len(b.disconnectWaiters) > 0 && b.connection.IsDisconnected(b.owner) {
+			for _, waiter := range b.disconnectWaiters {
+				waiter.Wake()
 			}
 			b.disconnectWaiters = nil
 		}
@@ -135,12 +135,12 @@ func (b *runningBatch) waitForResponses() (chunks [][]byte, admissions []fairsha
 	return chunks, admissions
 }
 
-// isDisconnected has the owner, which a disconnection wakes, wake task too.
-func (b *runningBatch) isDisconnected(task *eventloop.Task) bool {
+// isDisconnected has the owner, which a disconnection wakes, wake waiter too.
+func (b *runningBatch) isDisconnected(waiter eventloop.Waker) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !slices.Contains(b.disconnectWaiters, task) {
-		b.disconnectWaiters = append(b.disconnectWaiters, task)
+	if !slices.Contains(b.disconnectWaiters, waiter) {
+		b.disconnectWaiters = append(b.disconnectWaiters, waiter)
 	}
-	return b.connection.IsDisconnected()
+	return b.connection.IsDisconnected(b.owner)
 }

@@ -139,17 +139,6 @@ func (e *Exchange) GetArrivalTime() time.Time {
 	return e.input.connection.GetArrivalTime()
 }
 
-// IsDisconnected implements admission.Client.
-func (e *Exchange) IsDisconnected(task *eventloop.Task) bool {
-	if e.streamed != nil {
-		return e.streamed.IsDisconnected(task)
-	} else if e.IsBatched() {
-		return e.batch.isDisconnected(task)
-	}
-	e.input.connection.Task = task // A suspended request continues in another task.
-	return e.input.connection.IsDisconnected()
-}
-
 // SetTenantID counts the connection as one of the tenant's, unless it is a stream.
 func (e *Exchange) SetTenantID(tenantID uint64) {
 	if e.streamed == nil {

@@ -8,46 +8,75 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
 // Admit makes the request one of tenant, and waits until it may start. It refuses with 429 or 503.
 // key is nil unless the request is for one key. It only selects the lane, and need not be valid.
 func (r *Request) Admit(tenant clustermap.Account, key []byte, cost admission.Cost) error {
+	if err := r.StartAdmission(tenant, key, cost); err != nil {
+		return err
+	}
+	return r.FinishAdmission()
+}
+
+// StartAdmission is the part of Admit that never waits. FinishAdmission is the rest.
+func (r *Request) StartAdmission(tenant clustermap.Account, key []byte, cost admission.Cost) error {
 	r.Tenant, r.hasKey = tenant, key != nil
 	if err := r.checkRateLimit(); err != nil {
 		return err
 	}
-	return r.waitForAdmission(key, cost)
+	r.tryStart(key, cost)
+	return nil
 }
 
-func (r *Request) waitForAdmission(key []byte, cost admission.Cost) (err error) {
+func (r *Request) tryStart(key []byte, cost admission.Cost) {
 	var scratch [128]byte
-	indexKey := wire.AppendIndexKey(scratch[:0], r.Tenant.ID, key)
-	lane := admission.LaneID{GroupID: r.admitter.Maps.Get().FindIndexGroup(indexKey), IsWrite: cost >= admission.WriteCost}
-	if err := r.waitToStart(lane); err != nil {
-		return err
+	groupID := r.admitter.Maps.Get().FindIndexGroup(wire.AppendIndexKey(scratch[:0], r.Tenant.ID, key))
+	r.lane, r.cost = admission.LaneID{GroupID: groupID, IsWrite: cost >= admission.WriteCost}, cost
+	if r.slot.Release(); !r.IsBulkPart() {
+		var hasSlot bool
+		r.slot, hasSlot = r.admitter.Scheduler.TryStart(r.Tenant.ID, r.lane, r.Input.IsBatched())
+		r.needsSlot = !hasSlot
 	}
-	if err := r.WaitForShare(admission.RequestWork, cost); err != nil {
+}
+
+// EnterBacklog may precede FinishAdmission, so that no task waits in the backlog. Unless it reports false, the caller gives
+// up the request. resume is then started once, possibly before EnterBacklog returns, and sets Task.
+func (r *Request) EnterBacklog(resume eventloop.Work) bool {
+	if !r.needsSlot {
+		return false
+	}
+	r.waiter = r.admitter.Scheduler.NewWaiter(r.describeWaiter(), r.lane)
+	r.waiter.Enqueue(resume)
+	return true
+}
+
+func (r *Request) describeWaiter() admission.Request {
+	request := r.Describe()
+	request.Age = limits.AnswerTimeout - time.Until(r.Deadline)
+	return request
+}
+
+// FinishAdmission follows StartAdmission.
+func (r *Request) FinishAdmission() (err error) {
+	if r.needsSlot {
+		if r.waiter != nil {
+			r.slot, err = r.waiter.TakeSlot()
+		} else {
+			r.slot, err = r.admitter.Scheduler.WaitToStart(r.describeWaiter(), r.lane)
+		}
+		r.needsSlot, r.waiter = false, nil
+		if r.EndStage(StageQueue); err != nil {
+			return err
+		}
+	}
+	r.timing.started = r.timing.assigned
+	if err := r.WaitForShare(admission.RequestWork, r.cost); err != nil {
 		return err
 	}
 	r.requestLease, err = r.admitter.Scheduler.AdmitRequest(r.Tenant.ID)
-	return err
-}
-
-func (r *Request) waitToStart(lane admission.LaneID) (err error) {
-	if r.IsBulkPart() {
-		return nil
-	}
-	r.slot.Release()
-	var ok bool
-	if r.slot, ok = r.admitter.Scheduler.TryStart(r.Tenant.ID, lane, r.Input.IsBatched()); !ok {
-		request := r.Describe()
-		request.Age = limits.AnswerTimeout - time.Until(r.Deadline)
-		r.slot, err = r.admitter.Scheduler.WaitToStart(request, lane)
-		r.EndStage(StageQueue)
-	}
-	r.timing.started = r.timing.assigned
 	return err
 }
 

@@ -43,10 +43,16 @@ type Request struct {
 	// Reservation is the request's part of the memory budget.
 	Reservation fairshare.Lease
 
-	admitter       *Admitter
-	timing         timing
-	requestLease   fairshare.Lease
-	slot           admission.Slot
+	admitter     *Admitter
+	timing       timing
+	requestLease fairshare.Lease
+	slot         admission.Slot
+	// These describe the admission in progress.
+	lane      admission.LaneID
+	cost      admission.Cost
+	needsSlot bool
+	waiter    *admission.Waiter
+
 	callerDeadline time.Time // zero without SetTimeout
 	hasKey         bool
 	isResumed      bool
@@ -70,7 +76,7 @@ func (r *Request) Begin(admitter *Admitter, task *eventloop.Task, input Input, s
 // Close releases the request's memory and its admission.
 func (r *Request) Close() {
 	r.ReleaseLeases()
-	r.Task, r.Input, r.isAuthenticated, r.hasToken, r.adminTokenID = nil, nil, false, false, ""
+	r.Task, r.Input, r.isAuthenticated, r.hasToken, r.needsSlot, r.adminTokenID = nil, nil, false, false, false, ""
 }
 
 // ReleaseLeases returns the request's memory and its admission. Only Resume or Close may follow.

@@ -27,5 +27,6 @@ func (r *Request) Resume(key []byte) error {
 	if err := r.ConfirmValidity(); err != nil {
 		return err
 	}
-	return r.waitForAdmission(key, admission.ReadCost)
+	r.tryStart(key, admission.ReadCost)
+	return r.FinishAdmission()
 }

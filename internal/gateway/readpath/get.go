@@ -23,15 +23,15 @@ func (r *Reader) PrepareGet(get *GetRequest) error {
 }
 
 // StartGet sends the lookup. It does not wait: a waiting get has no task, because thousands of stacks would not fit the
-// CPU's cache. So the caller gives up the request. resume is started once, possibly before StartGet returns, and calls FinishGet.
+// CPU's cache. So the caller gives up the request. resume is started once, possibly before StartGet returns.
+// It sets the request's Task, and calls FinishGet.
 func (r *Reader) StartGet(resume eventloop.Work) {
+	r.findCachedValue()
 	r.service.index.StartLookup(&r.lookup, r.request.Deadline, resume)
 }
 
-// FinishGet makes task the owner of the request. It waits only to repeat the lookup, or for a value that is neither
-// cached nor came with the head.
-func (r *Reader) FinishGet(task *eventloop.Task) GetResult {
-	r.request.Task = task
+// FinishGet waits only to repeat the lookup, or for a value that is neither cached nor came with the head.
+func (r *Reader) FinishGet() GetResult {
 	var failedVersion uint64
 	var bodyErr error
 	for rounds := r.request.StartAttempts(fetchRounds); rounds.Next(); {
@@ -92,5 +92,5 @@ func (r *Reader) GetAndWait(get GetRequest) GetResult {
 	var answered eventloop.Event
 	r.StartGet(eventloop.WorkFunc(func(*eventloop.Task) { answered.Set() }))
 	answered.Wait(r.request.Task)
-	return r.FinishGet(r.request.Task)
+	return r.FinishGet()
 }

@@ -29,12 +29,17 @@ func (r *Reader) prepareLookup(key []byte) error {
 		return err
 	}
 	r.lookup.IndexKey, r.lookup.NeedsBarrier = wire.AppendIndexKey(r.lookup.IndexKey[:0], r.request.Tenant.ID, key), false
-	r.cachedValue = r.service.cache.GetByKey(r.lookup.IndexKey)
-	r.lookup.CachedHashPrefix = wire.GetHashPrefix(r.cachedValue.Hash)
 	return nil
 }
 
+// findCachedValue precedes each lookup, which then need not return that value.
+func (r *Reader) findCachedValue() {
+	r.cachedValue = r.service.cache.GetByKey(r.lookup.IndexKey)
+	r.lookup.CachedHashPrefix = wire.GetHashPrefix(r.cachedValue.Hash)
+}
+
 func (r *Reader) runLookup() {
+	r.findCachedValue()
 	r.service.index.RunLookup(r.request.Task, &r.lookup, r.request.Deadline)
 }
 

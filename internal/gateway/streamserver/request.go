@@ -36,7 +36,7 @@ type Request struct {
 	arrivalTime time.Time
 	lease       fairshare.Lease
 	// The session's mutex guards these.
-	waiter *eventloop.Task
+	waiter eventloop.Waker
 	chunks *chunkState // nil while each body is in one frame
 
 	// Frame refers to shortContent, or to content if it does not fit.
@@ -85,11 +85,11 @@ func (r *Request) getChunksLocked() *chunkState {
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
 func (r *Request) GetArrivalTime() time.Time { return r.arrivalTime }
 
-// IsDisconnected reports whether the client has canceled the request or left. If not, doing so wakes task.
-func (r *Request) IsDisconnected(task *eventloop.Task) bool {
+// IsDisconnected reports whether the client has canceled the request or left. If not, doing so wakes waiter.
+func (r *Request) IsDisconnected(waiter eventloop.Waker) bool {
 	r.session.mutex.Lock()
 	defer r.session.mutex.Unlock()
-	r.waiter = task
+	r.waiter = waiter
 	return r.isCanceled.Load()
 }
 

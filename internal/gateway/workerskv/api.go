@@ -80,7 +80,13 @@ func (r *request) serve(path []byte) (err error) {
 		return err
 	}
 	key, _ := httpio.DecodeKey(r.route.encodedKey) // The key's route reports an invalid one.
-	if err := httpio.AdmitRequest(r.Exchange, r.operation, r.tenant, key); err != nil {
+	if err := httpio.StartAdmission(r.Exchange, r.operation, r.tenant, key); err != nil {
+		return err
+	}
+	if r.route.resource == resourceValue && r.IsGet() {
+		return r.getValue()
+	}
+	if err := r.operation.FinishAdmission(); err != nil {
 		return err
 	}
 	return r.serveKeyRoute()
@@ -89,8 +95,6 @@ func (r *request) serve(path []byte) (err error) {
 func (r *request) serveKeyRoute() error {
 	resource := r.route.resource
 	switch {
-	case resource == resourceValue && r.IsGet():
-		return r.getValue()
 	case resource == resourceValue && r.IsPut():
 		return r.putValue()
 	case resource == resourceValue:

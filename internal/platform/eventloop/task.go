@@ -113,6 +113,9 @@ func (t *Task) runUntilSuspended() (isFinished bool) {
 	return reason == finishing
 }
 
+// Waker is a Task, or an object that checks a condition without one. A needless call is harmless.
+type Waker interface{ Wake() }
+
 // Wake makes a task in WaitUntil check its condition again. A needless call is harmless, also after the task has ended.
 func (t *Task) Wake() {
 	if t.state.Swap(stateWoken) == stateParked {
@@ -151,6 +154,9 @@ func (t *Task) Yield() {
 	t.timer.Set(time.Now())
 	t.WaitUntil(time.Time{}, t.timer.isUnset)
 }
+
+// GetLoop returns the task's loop.
+func (t *Task) GetLoop() *Loop { return t.loop }
 
 // IsDetached reports whether the task runs outside of the loop.
 func (t *Task) IsDetached() bool { return t.isDetached }

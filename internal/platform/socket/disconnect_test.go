@@ -24,9 +24,9 @@ func TestResetIsADisconnectionAndHalfCloseIsNot(t *testing.T) {
 	connection := poller.takeConnection(t)
 	defer connection.Close()
 	require.Eventually(t, connection.hasHangupEvent.Load, time.Minute, time.Millisecond)
-	require.False(t, connection.IsDisconnected())
+	require.False(t, connection.IsDisconnected(nil))
 
 	require.NoError(t, client.SetLinger(0))
 	require.NoError(t, client.Close())
-	require.Eventually(t, connection.IsDisconnected, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return connection.IsDisconnected(nil) }, time.Minute, time.Millisecond)
 }

@@ -18,7 +18,7 @@ func TestEvictionTakesTheOldestIdleConnectionOfTheTenantWithTheMost(t *testing.T
 			connection := poller.takeConnection(t)
 			_, err = connection.TryRead(make([]byte, 2))
 			require.NoError(t, err)
-			require.False(t, connection.IsDisconnected())
+			require.False(t, connection.IsDisconnected(nil))
 			connection.SetTenantID(tenantID)
 			connection.Release(time.Now().Add(time.Hour))
 			return connection
@@ -41,7 +41,7 @@ func TestEvictionTakesTheOldestIdleConnectionOfTheTenantWithTheMost(t *testing.T
 		poller.EvictExcess(4)
 		evicted := poller.takeConnection(t)
 		require.Same(t, flood[0], evicted)
-		require.False(t, evicted.IsDisconnected(), "a response in progress is still sent")
+		require.False(t, evicted.IsDisconnected(nil), "a response in progress is still sent")
 		_, err = evicted.TryRead(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
 		evicted.Close()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -53,24 +54,9 @@ type PolledConn struct {
 	isWaiting      atomic.Bool // it has file, or waits for the descriptors
 	hasDescriptors bool
 	hasHangupEvent atomic.Bool
-	hangupWaiter   atomic.Pointer[eventloop.Task]
+	hangupMutex    sync.Mutex
+	hangupWaiter   eventloop.Waker
 	splitReader    *eventloop.Task // of a SplitConn; changed under the Poller's mutex
-}
-
-// IsDisconnected reports whether the peer has reset the connection. If it has not, doing so wakes Task.
-// A FIN does not count: a peer that has only shut down its write side still reads the response.
-func (c *PolledConn) IsDisconnected() bool {
-	if c.hangupWaiter.Store(c.Task); !c.hasHangupEvent.Load() {
-		return false
-	}
-	// The event may have been meant for an earlier owner of the descriptor.
-	return c.isHungUp()
-}
-
-// isHungUp relies on Poll always reporting POLLHUP and POLLERR.
-func (c *PolledConn) isHungUp() bool {
-	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(c.descriptor)}}, 0)
-	return readyCount > 0
 }
 
 func (c *PolledConn) watchEvents(events uint32) error {

@@ -112,10 +112,7 @@ func (c *PolledConn) HandleEvents(events uint32) {
 		c.age.reportedSince.Store(0)
 	}
 	if events&unix.EPOLLRDHUP != 0 {
-		c.hasHangupEvent.Store(true)
-		if waiter := c.hangupWaiter.Load(); waiter != nil {
-			waiter.Wake()
-		}
+		c.reportHangup()
 	}
 	if c.state.Swap(stateMayHaveInput) == stateIdle {
 		if events == unix.EPOLLIN { // a hangup behind the input gives no further event
