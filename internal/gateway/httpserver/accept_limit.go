@@ -20,9 +20,10 @@ var tokenSeed = maphash.MakeSeed()
 
 func (s *Server) newAcceptor() *socket.LimitedAcceptor {
 	return socket.NewLimitedAcceptor(s.listener, socket.AcceptLimit{
-		GetRate:    func() int { return s.getAcceptRate(s.poller.CountWaitingHandshakes()) },
-		CountSpare: func() int { return s.poller.CountSpareConnections(maxConnections) },
-		Classify:   classifyRequest,
+		GetRate:     func() int { return s.getAcceptRate(s.poller.CountWaitingHandshakes()) },
+		CountSpare:  func() int { return s.poller.CountSpareConnections(maxConnections) },
+		Classify:    classifyRequest,
+		MayThrottle: s.isSecure,
 	})
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 const (
@@ -33,6 +35,8 @@ type AcceptLimit struct {
 	CountSpare func() int
 	// Classify returns the class of a connection whose input starts with prefix, which may be empty.
 	Classify func(prefix []byte) uint64
+	// MayThrottle is set if no input shows a connection's class. See throttle.
+	MayThrottle bool
 }
 
 // LimitedAcceptor defers new connections during an overload. Their requests stay unread, so one whose client times
@@ -46,7 +50,8 @@ type LimitedAcceptor struct {
 	classes                map[uint64]*deferredClass
 	turns                  []*deferredClass
 	deferredCount          int
-	ready                  []*Conn
+	ready                  []deferredConn
+	throttle               throttle
 	intervalStart, sweptAt time.Time
 	intervalLength         time.Duration // of the previous one, which a busy process prolongs
 	isClosed               bool
@@ -57,10 +62,11 @@ type deferredClass struct {
 	connections []deferredConn // by acceptedAt
 }
 
+// deferredConn is only a descriptor, because most are closed unread, and a net.Conn costs ten system calls.
 type deferredConn struct {
-	*Conn
-	descriptor int // valid until Conn is closed
-	acceptedAt time.Time
+	descriptor  int
+	queuedSince eventloop.Instant
+	acceptedAt  time.Time
 }
 
 // NewLimitedAcceptor takes a listener of Listen. One goroutine may use the result.
@@ -71,16 +77,16 @@ func NewLimitedAcceptor(bound net.Listener, limit AcceptLimit) *LimitedAcceptor 
 // Accept waits for the next connection. It reports a closed listener only after all deferred connections.
 func (a *LimitedAcceptor) Accept() (net.Conn, error) {
 	for len(a.ready) == 0 {
-		if a.deferredCount == 0 && (a.isClosed || a.limit.GetRate() == 0) {
+		if a.deferredCount == 0 && (a.isClosed || !a.throttle.isActive && a.limit.GetRate() == 0) {
 			return a.acceptor.Accept()
 		}
 		if err := a.runInterval(); err != nil {
 			return nil, err
 		}
 	}
-	connection := a.ready[0]
-	a.ready[0], a.ready = nil, a.ready[1:]
-	return connection, nil
+	next := a.ready[0]
+	a.ready = a.ready[1:]
+	return a.acceptor.listener.adoptDescriptor(next.descriptor, next.queuedSince)
 }
 
 // runInterval classifies connections at its end, by when a client has sent its request.
@@ -94,6 +100,7 @@ func (a *LimitedAcceptor) runInterval() error {
 	if now.Sub(a.sweptAt) >= hangupCheckInterval {
 		a.sweptAt = now
 		a.sweepClasses(now)
+		a.updateThrottle(now)
 	}
 	if rate := a.limit.GetRate(); rate > 0 && !a.isClosed {
 		a.passNewest(a.countPerInterval(rate))
@@ -108,18 +115,28 @@ func (a *LimitedAcceptor) countPerInterval(ratePerCore int) int {
 }
 
 // acceptQueued takes only the connections that are queued already, so that no arrival wakes a thread.
-func (a *LimitedAcceptor) acceptQueued() (accepted []deferredConn, _ error) {
+func (a *LimitedAcceptor) acceptQueued() (accepted []deferredConn, err error) {
 	spareCount := max(a.limit.CountSpare(), minDeferredLimit) - a.deferredCount
-	for range min(spareCount, a.countPerInterval(maxRatePerCore), max(a.acceptor.listener.countQueued(), 1)) {
-		connection, err := a.acceptor.acceptUntil(time.Now().Add(deferralInterval))
-		if a.isClosed = errors.Is(err, net.ErrClosed); a.isClosed || errors.Is(err, os.ErrDeadlineExceeded) {
-			break
-		} else if err != nil {
-			return accepted, err
+	acceptor, now := a.acceptor, time.Now()
+	if acceptor.pendingCount <= 0 {
+		acceptor.countPending()
+	}
+	count := min(spareCount, a.limitAccepts(acceptor.listener.countQueued()))
+	a.isClosed = !acceptor.listener.useDescriptor(func(listening int) {
+		for range count {
+			if acceptor.pendingCount <= 0 {
+				acceptor.countPending()
+			}
+			var descriptor int
+			if descriptor, _, err = unix.Accept4(listening, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC); err != nil {
+				return
+			}
+			accepted = append(accepted, deferredConn{descriptor, acceptor.pendingSince, now})
+			acceptor.pendingCount--
 		}
-		deferred := deferredConn{Conn: connection.(*Conn), acceptedAt: time.Now()}
-		_ = deferred.raw.Control(func(descriptor uintptr) { deferred.descriptor = int(descriptor) }) // It is open.
-		accepted = append(accepted, deferred)
+	})
+	if err != nil && !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.ECONNABORTED) {
+		return accepted, os.NewSyscallError("accept4", err)
 	}
 	return accepted, nil
 }
@@ -146,7 +163,8 @@ func (a *LimitedAcceptor) passNewest(count int) {
 	for ; count > 0 && len(a.turns) > 0; count-- {
 		class := a.turns[0]
 		lastIndex := len(class.connections) - 1
-		a.ready = append(a.ready, class.connections[lastIndex].Conn)
+		a.ready = append(a.ready, class.connections[lastIndex])
+		a.throttle.passedCount++
 		class.connections, a.turns = slices.Delete(class.connections, lastIndex, lastIndex+1), a.turns[1:]
 		if a.deferredCount--; lastIndex > 0 {
 			a.turns = append(a.turns, class)
@@ -168,9 +186,10 @@ func (a *LimitedAcceptor) sweepClasses(now time.Time) {
 		for index, connection := range class.connections {
 			switch age := now.Sub(connection.acceptedAt); {
 			case events[index].Revents != 0 && age >= hangupCheckInterval:
-				_ = connection.Close()
+				_ = unix.Close(connection.descriptor)
+				a.throttle.abandonedCount++
 			case age >= maxDeferral:
-				a.ready = append(a.ready, connection.Conn)
+				a.ready = append(a.ready, connection)
 			default:
 				retained = append(retained, connection)
 			}

@@ -3,10 +3,12 @@ package socket
 import (
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // deferConnections returns an acceptor that holds one connection for each request. Its class is the first byte.
@@ -76,4 +78,35 @@ func TestClosedListenerStillPassesOnItsDeferredConnections(t *testing.T) {
 	require.Equal(t, "a1", acceptRequest(t, acceptor))
 	_, err := acceptor.Accept()
 	require.ErrorIs(t, err, net.ErrClosed)
+}
+
+func TestKernelIgnoresConnectionsOnlyWhileTLSClientsLeave(t *testing.T) {
+	for _, mayThrottle := range []bool{false, true} {
+		acceptor, clients := deferConnections(t, slices.Repeat([]string{"a1"}, minAbandonedCount)...)
+		acceptor.limit.MayThrottle, acceptor.coreCount = mayThrottle, 1
+		now := time.Now()
+		acceptor.sweepClasses(now)
+		acceptor.updateThrottle(now)
+		require.False(t, acceptor.throttle.isActive)
+		for _, client := range clients {
+			require.NoError(t, client.Close())
+		}
+		require.Eventually(t, func() bool {
+			acceptor.sweepClasses(now.Add(hangupCheckInterval))
+			return acceptor.deferredCount == 0
+		}, time.Minute, time.Millisecond)
+		acceptor.updateThrottle(now)
+		require.Equal(t, mayThrottle, getQueueLength(t, acceptor) == acceptor.getThrottledQueueLength())
+		acceptor.updateThrottle(now.Add(throttleEndDelay))
+		require.Greater(t, getQueueLength(t, acceptor), acceptor.getThrottledQueueLength())
+	}
+}
+
+func getQueueLength(t *testing.T, acceptor *LimitedAcceptor) (length int) {
+	acceptor.acceptor.listener.useDescriptor(func(descriptor int) {
+		information, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		require.NoError(t, err)
+		length = int(information.Sacked) // which has this meaning for a listener
+	})
+	return length
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -68,6 +69,25 @@ func Listen(address string, stallTimeout time.Duration) (net.Listener, error) {
 }
 
 func (l listener) Accept() (net.Conn, error) { return l.setup.wrapConnection(l.TCPListener.Accept()) }
+
+// adoptDescriptor returns what Accept would have for a connection that was accepted with a system call.
+func (l listener) adoptDescriptor(descriptor int, queuedSince eventloop.Instant) (net.Conn, error) {
+	file := os.NewFile(uintptr(descriptor), "socket")
+	defer file.Close()
+	connection, err := l.setup.wrapConnection(net.FileConn(file))
+	if err == nil {
+		adopted := connection.(*Conn)
+		adopted.queuedSince = queuedSince
+		_ = adopted.Conn.(*net.TCPConn).SetKeepAliveConfig(keepAlive) // A read reports a bad socket.
+	}
+	return connection, err
+}
+
+// useDescriptor reports false if the listener is closed.
+func (l listener) useDescriptor(use func(descriptor int)) (isOpen bool) {
+	raw, err := l.SyscallConn()
+	return err == nil && raw.Control(func(descriptor uintptr) { use(int(descriptor)) }) == nil
+}
 
 // Dial returns a *Conn like those of Listen. sourceIP may be nil.
 func Dial(address string, sourceIP net.IP, dialTimeout, stallTimeout time.Duration) (net.Conn, error) {

@@ -39,12 +39,10 @@ func StopListening(ctx context.Context, bound net.Listener) error {
 
 // countQueued returns the length of the accept queue, or 0 if the listener is closed.
 func (l listener) countQueued() (count int) {
-	if raw, err := l.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			if information, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				count = int(information.Unacked) // which has this meaning for a listener
-			}
-		})
-	}
+	l.useDescriptor(func(descriptor int) {
+		if information, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			count = int(information.Unacked) // which has this meaning for a listener
+		}
+	})
 	return count
 }
