@@ -132,7 +132,9 @@ func (t *Transport) exchange(ctx context.Context, gateway *endpoint, request *Re
 	if isSampled {
 		gateway.latency.recordStart(startedAt)
 	}
-	incoming, err := t.streams.Send(outgoing, stream.Exchange{BaseURL: baseURL, Target: request.Target, Body: request.Body, OnProgress: onProgress})
+	incoming, err := t.streams.Send(outgoing, stream.Exchange{
+		BaseURL: baseURL, Target: request.Target, Body: request.Body, WaitsForCredit: !request.FailsFast, OnProgress: onProgress,
+	})
 	if err != nil {
 		return nil, err
 	}

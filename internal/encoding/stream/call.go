@@ -25,6 +25,8 @@ type Request struct {
 	Body []byte
 	// Tenant is any text that is equal for the requests of one tenant.
 	Tenant string
+	// WaitsForCredit is for a caller that would repeat a refused request. It then waits as it would in the gateway's backlog.
+	WaitsForCredit bool
 	// OnProgress, unless nil, is called while the request or its response moves, or waits for others that do.
 	// It must not block.
 	OnProgress func()
@@ -48,10 +50,7 @@ type Call struct {
 	err                   error // io.EOF after a whole response; nil while the call is among those of conn
 }
 
-// Start sends request without waiting. After an error nothing was sent. Otherwise the caller closes call.
-//
-// A tenant may have as many open requests as the stream has credit left. So one tenant takes at most half of it, and
-// a tenant with few requests finds credit beside any flood.
+// Start sends request. After an error nothing was sent. Otherwise the caller closes call.
 func (c *Conn) Start(ctx context.Context, call *Call, request Request) error {
 	if len(request.Header) > MaxHeaderBytes {
 		return fmt.Errorf("the header is %d bytes; the limit is %d", len(request.Header), MaxHeaderBytes)
@@ -59,21 +58,33 @@ func (c *Conn) Start(ctx context.Context, call *Call, request Request) error {
 	if call.signal == nil {
 		call.signal, call.onSent = make(chan struct{}, 1), call.reportProgress
 	}
-	now, inlineSize := time.Now(), len(request.Body)
+	call.ctx = ctx
+	now := time.Now()
+	c.mutex.Lock()
+	var err error
+	switch {
+	case c.isRetired.Load():
+		err = errRetired
+	case len(c.waiting[request.Tenant]) == 0 && c.hasRoomLocked(request.Tenant, now):
+		c.openCallLocked(call, request, now)
+	case request.WaitsForCredit:
+		return c.waitAndUnlock(ctx, call, request)
+	default:
+		err = ErrNoCredit
+	}
+	c.mutex.Unlock()
+	return err
+}
+
+func (c *Conn) openCallLocked(call *Call, request Request, now time.Time) {
+	inlineSize := len(request.Body)
 	if inlineSize > MaxInlineBytes {
 		inlineSize = 0
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isRetired.Load() {
-		return errRetired
-	} else if c.openCounts[request.Tenant] >= c.credit {
-		return ErrNoCredit
 	}
 	for c.lastID++; c.lastID == 0 || c.calls[c.lastID] != nil; {
 		c.lastID++
 	}
-	call.conn, call.ctx, call.tenant, call.onProgress = c, ctx, request.Tenant, request.OnProgress
+	call.conn, call.tenant, call.onProgress = c, request.Tenant, request.OnProgress
 	call.startedAt, call.creditedAt, call.isAnswered, call.err = now, now, false, nil
 	rest := request.Body[inlineSize:]
 	call.transfer = Transfer{ID: c.lastID, Data: rest, RemainingBytes: len(rest), OnProgress: call.onSent}
@@ -82,7 +93,6 @@ func (c *Conn) Start(ctx context.Context, call *Call, request Request) error {
 	c.addFrameLocked(Frame{
 		Type: TypeMessage, IsLast: len(rest) == 0, ID: c.lastID, Header: request.Header, Body: request.Body[:inlineSize],
 	})
-	return nil
 }
 
 func (c *Call) reportProgress() {

@@ -51,9 +51,14 @@ type Conn struct {
 	output SendQueue
 	calls  map[uint32]*Call
 	// openCounts has the number of calls of each tenant that has any.
-	openCounts map[string]int
-	credit     int
-	lastID     uint32
+	openCounts  map[string]int
+	credit      int
+	lastID      uint32
+	limit       int // of the last TypeLimit frame
+	limitEndsAt time.Time
+	// waiting has the calls that wait for credit by tenant, and turns those tenants.
+	waiting map[string][]*waitingCall
+	turns   []string
 	// A retired stream takes no more requests, and is closed after the open ones.
 	isRetired atomic.Bool
 	err       error // why it is closed
@@ -74,7 +79,8 @@ func NewConn(socket io.ReadWriteCloser) (*Conn, error) {
 	}
 	c := &Conn{
 		socket: socket, hasOutput: make(chan struct{}, 1), closed: make(chan struct{}), credit: frame.GetCredit(),
-		calls: map[uint32]*Call{}, openCounts: map[string]int{}, readAt: time.Now(), usedAt: time.Now(),
+		calls: map[uint32]*Call{}, openCounts: map[string]int{}, waiting: map[string][]*waitingCall{},
+		readAt: time.Now(), usedAt: time.Now(),
 	}
 	go func() { c.fail(c.readFrames()) }()
 	go c.writeFrames()
@@ -90,7 +96,8 @@ func (c *Conn) Retire() {
 }
 
 func (c *Conn) retireLocked() {
-	if c.isRetired.Store(true); len(c.calls) == 0 {
+	c.isRetired.Store(true)
+	if c.startWaitingLocked(c.readAt); len(c.calls) == 0 {
 		c.failLocked(errRetired)
 	}
 }
@@ -106,6 +113,7 @@ func (c *Conn) failLocked(cause error) {
 		return
 	}
 	c.isRetired.Store(true)
+	c.startWaitingLocked(c.readAt)
 	c.err = fmt.Errorf("the stream has ended: %w", cause)
 	for _, call := range c.calls {
 		call.endLocked(c.err)
@@ -129,6 +137,7 @@ func (c *Conn) checkContinually() {
 func (c *Conn) checkLiveness(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.startWaitingLocked(now) // The limit may have ended.
 	isPinged := c.pingedAt.After(c.readAt)
 	switch {
 	case isPinged && now.Sub(c.pingedAt) >= silenceTimeout:
@@ -203,6 +212,7 @@ func (c *Conn) handleFrames(content []byte) (rest []byte, _ error) {
 	for {
 		frame, length, err := DecodeFrame(content)
 		if err != nil || length == 0 {
+			c.startWaitingLocked(c.readAt)
 			return content, err
 		}
 		if err := c.handleFrameLocked(frame); err != nil {
@@ -218,6 +228,8 @@ func (c *Conn) handleFrameLocked(frame Frame) error {
 	switch {
 	case frame.Type == TypeCredit && frame.ID == 0:
 		c.credit += min(frame.GetCredit(), MaxCredit-c.credit)
+	case frame.Type == TypeLimit:
+		c.limit, c.limitEndsAt = frame.GetCredit(), c.readAt.Add(LimitLifetime)
 	case frame.Type == TypePing:
 		c.addFrameLocked(Frame{Type: TypePong, ID: frame.ID})
 	case frame.Type == TypeDrain:

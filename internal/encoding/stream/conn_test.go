@@ -2,6 +2,7 @@ package stream_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -66,19 +67,11 @@ func newResponse(id uint32, isLast bool) stream.Frame {
 
 func TestFloodingTenantLeavesCreditForOthers(t *testing.T) {
 	runWithGateway(t, 100, func(t *testing.T, g *fakeGateway) {
-		countStarts := func(tenant string) (count int) {
-			for ; ; count++ {
-				if _, err := g.start(stream.Request{Tenant: tenant}); err != nil {
-					require.ErrorIs(t, err, stream.ErrNoCredit)
-					return count
-				}
-			}
-		}
-		require.Equal(t, []int{50, 25, 0}, []int{countStarts("flood"), countStarts("other"), countStarts("flood")})
+		require.Equal(t, []int{50, 25, 0}, []int{g.countStarts("flood"), g.countStarts("other"), g.countStarts("flood")})
 		synctest.Wait()
 		require.Len(t, g.received, 75)
 		g.send(streamtest.NewCredit(0, 27))
-		require.Equal(t, 1, countStarts("flood"))
+		require.Equal(t, 1, g.countStarts("flood"))
 	})
 }
 
@@ -248,5 +241,76 @@ func TestOnlyTheFirstRequestWaitsForAnUpgradeThatHangs(t *testing.T) {
 		}
 		require.Equal(t, int32(4), upgradeCount.Load())
 		time.Sleep(time.Minute) // The last attempt ends.
+	})
+}
+
+func (g *fakeGateway) countStarts(tenant string) (count int) {
+	for ; ; count++ {
+		if _, err := g.start(stream.Request{Tenant: tenant}); err != nil {
+			require.ErrorIs(g.t, err, stream.ErrNoCredit)
+			return count
+		}
+	}
+}
+
+func newLimit(count int) stream.Frame {
+	frame := streamtest.NewCredit(0, count)
+	frame.Type = stream.TypeLimit
+	return frame
+}
+
+func TestLimitRefusesFloodsAndLeavesRoomForALightTenant(t *testing.T) {
+	for _, tenantCount := range []int{1, 64, 300} {
+		runWithGateway(t, 10_000, func(t *testing.T, g *fakeGateway) {
+			const limit = 200
+			g.send(newLimit(limit))
+			openCount := 0
+			for index := range 10 * limit {
+				if _, err := g.start(stream.Request{Tenant: fmt.Sprint(index % tenantCount)}); err == nil {
+					openCount++
+				}
+			}
+			require.GreaterOrEqual(t, openCount, limit)
+			require.Less(t, openCount, 3*limit)
+			require.Positive(t, g.countStarts("light"), "tenantCount=%d", tenantCount)
+			require.Zero(t, g.countStarts("0"))
+			time.Sleep(stream.LimitLifetime + time.Millisecond)
+			_, err := g.start(stream.Request{Tenant: "0"})
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestCallsThatWaitForCreditTakeTurns(t *testing.T) {
+	runWithGateway(t, 0, func(t *testing.T, g *fakeGateway) {
+		results := make(chan error, 5)
+		for _, header := range []string{"a1", "a2", "a3", "b1", "c1"} {
+			go func() {
+				_, err := g.start(stream.Request{Header: []byte(header), Tenant: header[:1], WaitsForCredit: true})
+				results <- err
+			}()
+			synctest.Wait()
+		}
+		g.send(streamtest.NewCredit(0, 5))
+		for _, expected := range []string{"a1", "b1", "c1", "a2"} {
+			require.Equal(t, expected, string((<-g.received).Header))
+			require.NoError(t, <-results)
+		}
+		startedAt := time.Now()
+		require.ErrorIs(t, <-results, stream.ErrNoCredit)
+		require.Less(t, time.Since(startedAt), 5*time.Second)
+	})
+}
+
+func TestWaitForCreditEndsWithItsContextOrTheStream(t *testing.T) {
+	runWithGateway(t, 0, func(t *testing.T, g *fakeGateway) {
+		request, startedAt := stream.Request{WaitsForCredit: true}, time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, g.conn.Start(ctx, new(stream.Call), request), context.DeadlineExceeded)
+		time.AfterFunc(time.Second, g.conn.Retire)
+		_, err := g.start(request)
+		require.ErrorContains(t, err, "takes no more requests")
+		require.Equal(t, 2*time.Second, time.Since(startedAt))
 	})
 }

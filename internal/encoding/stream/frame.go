@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // The route and the limits of the format.
@@ -26,6 +27,8 @@ const (
 	InitialResponseCredit = 1 << 20
 	// MaxCredit bounds a credit that has not been used.
 	MaxCredit = 1 << 30
+	// LimitLifetime is how long a TypeLimit frame applies unless another follows.
+	LimitLifetime = 500 * time.Millisecond
 )
 
 // Type is the kind of a frame.
@@ -48,6 +51,8 @@ const (
 	TypeDrain
 	// TypeError has the reason for which the sender closes the stream.
 	TypeError
+	// TypeLimit asks the client to keep about that many requests open, for LimitLifetime.
+	TypeLimit
 
 	// firstOptionalType and the later types are ignored by a receiver that does not know them.
 	firstOptionalType Type = 128
@@ -83,12 +88,16 @@ func AppendFrame(destination []byte, frame Frame) []byte {
 
 // AppendCredit appends a TypeCredit frame.
 func AppendCredit(destination []byte, id uint32, count int) []byte {
-	var body [creditBytes]byte
-	binary.BigEndian.PutUint32(body[:], uint32(count))
-	return AppendFrame(destination, Frame{Type: TypeCredit, ID: id, Body: body[:]})
+	return appendCount(destination, TypeCredit, id, count)
 }
 
-// GetCredit returns the count of a TypeCredit frame.
+func appendCount(destination []byte, frameType Type, id uint32, count int) []byte {
+	var body [creditBytes]byte
+	binary.BigEndian.PutUint32(body[:], uint32(count))
+	return AppendFrame(destination, Frame{Type: frameType, ID: id, Body: body[:]})
+}
+
+// GetCredit returns the count of a TypeCredit or TypeLimit frame.
 func (f Frame) GetCredit() int { return int(min(binary.BigEndian.Uint32(f.Body), MaxCredit)) }
 
 // DecodeFrame returns the first frame of input as slices of it, and the length of its encoding, which is 0 if the frame
@@ -117,12 +126,12 @@ func (f *Frame) checkPrefix(flags byte, headerSize, bodySize uint32) error {
 		maxHeaderSize, maxBodySize = MaxHeaderBytes, MaxInlineBytes
 	case TypeData:
 		minBodySize, maxBodySize = 1, MaxChunkBytes
-	case TypeCredit:
+	case TypeCredit, TypeLimit:
 		minBodySize, maxBodySize = creditBytes, creditBytes
 	case TypeReset, TypePing, TypePong, TypeDrain:
 	default:
 		if maxBodySize = MaxChunkBytes; f.Type != TypeError && f.Type < firstOptionalType {
-			return fmt.Errorf("is unknown; expected a type from %d to %d", TypeMessage, TypeError)
+			return fmt.Errorf("is unknown; expected a type from %d to %d", TypeMessage, TypeLimit)
 		}
 	}
 	switch {

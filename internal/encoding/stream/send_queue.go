@@ -51,6 +51,12 @@ func (q *SendQueue) AddCredit(id uint32, count int) {
 	q.frames = AppendCredit(q.frames, id, count)
 }
 
+// AddLimit adds a TypeLimit frame.
+func (q *SendQueue) AddLimit(count int) {
+	q.reserveBytes(PrefixBytes + creditBytes)
+	q.frames = appendCount(q.frames, TypeLimit, 0, count)
+}
+
 func (q *SendQueue) reserveBytes(count int) {
 	if size := len(q.frames) + count; size > cap(q.frames) {
 		previous := q.frames

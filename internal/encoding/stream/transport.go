@@ -51,8 +51,9 @@ type Exchange struct {
 	// Body has the bytes of the request's Body, which is read only over plain HTTP. It must not change until the
 	// response's body is closed.
 	Body []byte
-	// OnProgress is that of Request.
-	OnProgress func()
+	// WaitsForCredit and OnProgress are those of Request.
+	WaitsForCredit bool
+	OnProgress     func()
 }
 
 // Send is like http.RoundTripper. A request that is refused for lack of credit gets the gateway's 503 overloaded.
@@ -75,6 +76,7 @@ func (t *Transport) Send(request *http.Request, exchange Exchange) (*http.Respon
 	call, authorization := new(Call), request.Header.Get("Authorization")
 	err := destination.Start(request.Context(), call, Request{
 		Header: header, Body: exchange.Body, Tenant: authorization + request.Header.Get("X-Tenant-Id"), OnProgress: exchange.OnProgress,
+		WaitsForCredit: exchange.WaitsForCredit,
 	}, func() string { return authorization })
 	if errors.Is(err, ErrNoStream) {
 		return t.base.RoundTrip(request)

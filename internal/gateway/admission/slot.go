@@ -32,6 +32,14 @@ func (s *Slot) RecordService(latency time.Duration, byteCount int, endedAt time.
 	}
 }
 
+// GetBacklogTime returns how long the lane takes to start its current waiters.
+func (s *Slot) GetBacklogTime() time.Duration {
+	if s.lane == nil {
+		return 0
+	}
+	return time.Duration(s.lane.waiterCount.Load() * s.lane.serviceInterval.Load())
+}
+
 // Release frees the slot. A further call has no effect.
 func (s *Slot) Release() {
 	if s.lane == nil {

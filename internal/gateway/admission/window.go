@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// The target latency is a queueing delay above baselineFactor times the baseline. Writes wait for their rounds.
-	readQueueingDelay, writeQueueingDelay = 100 * time.Millisecond, 100 * time.Millisecond
+	// The target latency is a queueing delay above baselineFactor times the baseline. Writes need room for their rounds.
+	// More reads in flight would only leave the CPU's cache, and take more of their clients' timeouts.
+	readQueueingDelay, writeQueueingDelay = 30 * time.Millisecond, 100 * time.Millisecond
 	baselineFactor                        = 1.5
 	// A higher latency enters the baseline with a weight of 1/baselineRiseDivisor.
 	baselineRiseDivisor = 4
@@ -35,6 +36,7 @@ const (
 // service. A distant leader or a slow disk thus raises the target, and an overload does not.
 type window struct {
 	inFlightCount, waiterCount, size atomic.Int64
+	serviceInterval                  atomic.Int64 // the inverse of the last rate above 0, as a time.Duration
 
 	// These describe the requests that have been served since the last resize.
 	sampleCount, latencySum, byteSum atomic.Int64
@@ -83,6 +85,7 @@ func (w *window) resizeIfDue(now eventloop.Instant) {
 		w.size.Store(max(inFlightCount+w.floor, w.baseSize)) // Slow clients look like a stall, so some requests probe.
 		return
 	}
+	w.serviceInterval.Store(int64(elapsed) / count)
 	w.latency = max(time.Duration(w.latencySum.Swap(0)/count), time.Microsecond)
 	w.meanBytes = max(w.byteSum.Swap(0)/count, w.meanBytes/2) // A few small requests may end between two large ones.
 	w.floor = min(max(floorBytes/max(w.meanBytes, 1), minFloor), maxFloor)

@@ -33,6 +33,8 @@ type Holder interface {
 	SendParts(output inflight.Output, parts [][]byte) error
 	// TakeAdmission returns the lease that bounds the memory of a small response. Close then leaves it.
 	TakeAdmission() fairshare.Lease
+	// GetBacklogTime returns how long a new request like this one would wait to start.
+	GetBacklogTime() time.Duration
 	Close()
 }
 

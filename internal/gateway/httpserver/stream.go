@@ -117,6 +117,9 @@ func (e *Exchange) finishStreamed() {
 	} else {
 		request.IsSuccessful = status < http.StatusBadRequest || status == http.StatusNotFound
 	}
+	if request.BacklogTime = 0; e.isHolding {
+		request.BacklogTime = e.holder.GetBacklogTime()
+	}
 	e.separateLargeBody()
 	header, body := e.encodeResponseHeader(), e.getInlineBody()
 	// A failed write leaves the response incomplete, which Close reports to the client.

@@ -89,6 +89,9 @@ func (r *Request) recordService(outcome Outcome, elapsed time.Duration) {
 	}
 }
 
+// GetBacklogTime is that of the request's slot.
+func (r *Request) GetBacklogTime() time.Duration { return r.slot.GetBacklogTime() }
+
 func (r *Request) isAdmitted() bool { return r.requestLease.GetSize() > 0 }
 
 // Describe returns what the scheduler needs to let the request wait.

@@ -27,7 +27,7 @@ const (
 // protocolError is reported to the client.
 type protocolError struct{ error }
 
-// inputState belongs to the reader.
+// inputState belongs to the reader, which changes readAt only under the session's mutex.
 type inputState struct {
 	partialFrame []byte
 	starts       []eventloop.Work
@@ -42,7 +42,7 @@ type inputState struct {
 
 // readInput returns why the stream ends.
 func (s *session) readInput() error {
-	for s.input.readAt = time.Now(); ; {
+	for {
 		checkTime, err := s.checkTimeouts()
 		if err != nil {
 			return err
@@ -123,9 +123,9 @@ func (s *session) readArrivedInput() error {
 // handleFrames returns the incomplete frame at the end of content.
 func (s *session) handleFrames(content []byte, arrivalTime time.Time) (rest []byte, _ error) {
 	in := &s.input
-	in.readAt, in.arrivalTime = time.Now(), arrivalTime
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	in.readAt, in.arrivalTime = time.Now(), arrivalTime
 	if in.readAt.Sub(arrivalTime) >= minHoldBackTime {
 		in.heldBackSince = in.getArrivalTime()
 		s.sendPingLocked(in.readAt)
@@ -183,6 +183,7 @@ func (s *session) openRequestLocked(frame stream.Frame) error {
 		return fmt.Errorf("the request with the id %d has no credit", frame.ID)
 	}
 	s.credit--
+	s.limiter.arrivalCount++
 	size := requestOverheadBytes + len(frame.Header) + len(frame.Body)
 	lease, ok := s.server.requestMemory.TryAcquire(s.shareID, int64(size))
 	if !ok {

@@ -119,3 +119,18 @@ func FuzzHandleFrames(f *testing.F) {
 		require.Zero(t, s.server.requestMemory.GetUsed())
 	})
 }
+
+func TestRequestThatWaitsForAChangeReturnsItsCreditOnce(t *testing.T) {
+	s := newUnconnectedSession(New(nil, newRequest), 1)
+	s.receiveFrame(t, newMessage(1), promptArrival)
+	request := s.requests[1]
+	for range 2 {
+		size := request.ReleaseMemory()
+		s.takeFrames(t)
+		require.Equal(t, requestCredit, s.credit)
+		request.RestoreMemory(nil, size)
+	}
+	request.Close()
+	s.takeFrames(t)
+	require.Equal(t, requestCredit, s.credit)
+}

@@ -30,11 +30,14 @@ type Request struct {
 	StartedAt time.Time
 	// IsSuccessful is for Work to set if the response shows that the gateway reaches the cluster.
 	IsSuccessful bool
+	// BacklogTime is for Work to set with IsSuccessful, to how long a new request like this one would wait to start.
+	BacklogTime time.Duration
 
-	isCanceled  atomic.Bool
-	session     *session
-	arrivalTime time.Time
-	lease       fairshare.Lease
+	isCanceled        atomic.Bool
+	hasReturnedCredit bool
+	session           *session
+	arrivalTime       time.Time
+	lease             fairshare.Lease
 	// The session's mutex guards these.
 	waiter eventloop.Waker
 	chunks *chunkState // nil while each body is in one frame
@@ -93,8 +96,17 @@ func (r *Request) IsDisconnected(waiter eventloop.Waker) bool {
 	return r.isCanceled.Load()
 }
 
-// ReleaseMemory keeps a request that waits for minutes from displacing others. Its caller limits the number of those.
+// ReleaseMemory keeps a request that waits for minutes from displacing others, and returns its credit.
+// Its caller limits the number of those.
 func (r *Request) ReleaseMemory() (size int64) {
+	s := r.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.idleCount++; !r.hasReturnedCredit {
+		r.hasReturnedCredit = true
+		s.returnedCredit++
+		s.wakeWriterLocked()
+	}
 	size = r.lease.GetSize()
 	r.lease.Release()
 	return size
@@ -102,6 +114,9 @@ func (r *Request) ReleaseMemory() (size int64) {
 
 // RestoreMemory follows ReleaseMemory. It waits until the response has its memory, or the client has left.
 func (r *Request) RestoreMemory(task *eventloop.Task, size int64) {
+	r.session.mutex.Lock()
+	r.session.idleCount--
+	r.session.mutex.Unlock()
 	for ; !r.isCanceled.Load(); task.Sleep(memoryPollInterval) {
 		if lease, ok := r.session.server.requestMemory.TryAcquire(r.session.shareID, size); ok {
 			r.lease = lease
@@ -235,12 +250,17 @@ func (r *Request) closeAndUnlock() {
 		c.windowLease.Release()
 		c.body.Reset()
 	}
+	if r.IsSuccessful {
+		s.limiter.recordSuccess(r.BacklogTime)
+	}
 	if r.IsSuccessful && r.StartedAt.After(s.succeededAt) {
 		s.succeededAt = r.StartedAt
 	}
 	delete(s.requests, r.Frame.ID)
 	s.unsentLeases = append(s.unsentLeases, r.lease)
-	s.returnedCredit++
+	if !r.hasReturnedCredit {
+		s.returnedCredit++
+	}
 	s.wakeWriterLocked()
 	s.recordIdlenessLocked()
 	s.mutex.Unlock()
@@ -249,7 +269,7 @@ func (r *Request) closeAndUnlock() {
 		buffer.Put(r.content)
 	}
 	r.Frame, r.session, r.content, r.waiter, r.chunks, r.IsSuccessful = stream.Frame{}, nil, nil, nil, nil, false
-	if r.isCanceled.Load() {
+	if r.hasReturnedCredit = false; r.isCanceled.Load() {
 		r.isCanceled.Store(false)
 	}
 }

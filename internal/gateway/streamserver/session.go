@@ -40,6 +40,9 @@ type session struct {
 	unsentLeases []fairshare.Lease
 	// credit is the number of requests that the client may start. The next write adds returnedCredit.
 	credit, returnedCredit int
+	limiter                limiter
+	// idleCount counts the requests between ReleaseMemory and RestoreMemory.
+	idleCount int
 	// Only the latest ping is answered, so that pings need no credit.
 	pongID  uint32
 	hasPong bool
@@ -53,7 +56,7 @@ type session struct {
 func newSession(server *Server, connection *socket.PolledConn, shareID uint64) *session {
 	s := &session{
 		server: server, connection: connection, shareID: shareID, reader: connection.Task, split: connection.Split(),
-		requests: map[uint32]*Request{}, credit: requestCredit, succeededAt: time.Now(),
+		requests: map[uint32]*Request{}, credit: requestCredit, succeededAt: time.Now(), input: inputState{readAt: time.Now()},
 	}
 	s.output.AddCredit(0, requestCredit)
 	return s
@@ -165,6 +168,9 @@ func (s *session) addControlFramesLocked() {
 	if s.returnedCredit > 0 && !s.isDraining {
 		s.output.AddCredit(0, s.returnedCredit)
 		s.credit, s.returnedCredit = s.credit+s.returnedCredit, 0
+	}
+	if s.limiter.updateLimit(s.input.readAt, len(s.requests)-s.idleCount) {
+		s.output.AddLimit(s.limiter.limit + s.idleCount)
 	}
 	if s.hasPong {
 		s.output.AddFrame(stream.Frame{Type: stream.TypePong, ID: s.pongID})
