@@ -44,6 +44,7 @@ type profile struct {
 	ResetsOnTimeout int      `json:"resets_on_timeout"` // 1 closes with RST instead of FIN
 	SendsTimeout    int      `json:"sends_timeout"`     // 1 sends X-Timeout-Ms
 	CertificatePath string   `json:"certificate_path"`  // selects HTTPS
+	UsesStream      int      `json:"uses_stream"`       // 1 sends the requests on a stream to each gateway
 	IsRecorded      bool     `json:"is_recorded"`
 
 	tlsConfig *tls.Config
@@ -113,6 +114,8 @@ func acquireConnection(p *profile, deadline time.Time) (*connection, int) {
 		gateway := (first + offset) % len(p.Endpoints)
 		if offset < len(p.Endpoints) && isUnready[gateway].Load() {
 			continue
+		} else if time.Now().After(deadline) { // A dial has timed out. An idle connection would fail at once, and be closed.
+			break
 		}
 		poolLock.Lock()
 		var c *connection
@@ -134,12 +137,8 @@ func acquireConnection(p *profile, deadline time.Time) (*connection, int) {
 // stall does not make the generator spend its CPU time on new connections. It adds none during a backlog.
 func monitorGateway(gateway int, p *profile) {
 	client := http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{TLSClientConfig: p.tlsConfig}}
-	scheme := "http://"
-	if p.tlsConfig != nil {
-		scheme = "https://"
-	}
 	for range time.Tick(500 * time.Millisecond) {
-		response, err := client.Get(scheme + p.Endpoints[gateway] + "/readyz")
+		response, err := client.Get(p.getScheme() + p.Endpoints[gateway] + "/readyz")
 		if err == nil {
 			io.Copy(io.Discard, response.Body)
 			response.Body.Close()
@@ -215,35 +214,29 @@ func getContent(writeID uint64, size int) []byte {
 	return contentPool[writeID*7919%(1<<20):][:size-valueHeaderSize]
 }
 
-func sendRequest(p *profile, kind operationKind, key int64, writeID uint64, extraHeader string) (result reply) {
-	deadline := time.Now().Add(time.Duration(p.TimeoutMs) * time.Millisecond)
-	c, gateway := acquireConnection(p, deadline)
-	if c == nil {
-		return reply{status: -1, code: "connect"}
+func (p *profile) getScheme() string {
+	if p.tlsConfig != nil {
+		return "https://"
 	}
-	request, tenantCount := c.buffer[:0], int64(len(p.Tokens))
-	switch {
+	return "http://"
+}
+
+func (p *profile) getToken(key int64) string { return p.Tokens[key%int64(len(p.Tokens))] }
+
+// appendStartLine omits the protocol's version.
+func appendStartLine(request []byte, p *profile, kind operationKind, key int64) []byte {
+	switch index := key / int64(len(p.Tokens)); {
 	case kind == kindList && p.Mode == "queue":
-		request = fmt.Appendf(request, "GET /v1/keys?limit=100&prefix=%s", p.Prefix)
+		return fmt.Appendf(request, "GET /v1/keys?limit=100&prefix=%s", p.Prefix)
 	case kind == kindList:
-		request = fmt.Appendf(request, "GET /v1/keys?limit=100&prefix=%s%08d", p.Prefix, key/tenantCount/100)
+		return fmt.Appendf(request, "GET /v1/keys?limit=100&prefix=%s%08d", p.Prefix, index/100)
 	default:
-		request = fmt.Appendf(request, "%s /v1/keys/%s%010d", [...]string{"GET", "PUT", "DELETE"}[kind], p.Prefix, key/tenantCount)
+		return fmt.Appendf(request, "%s /v1/keys/%s%010d", [...]string{"GET", "PUT", "DELETE"}[kind], p.Prefix, index)
 	}
-	request = append(append(request, " HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer "...), p.Tokens[key%tenantCount]...)
-	request = append(append(request, "\r\n"...), extraHeader...)
-	if p.SendsTimeout == 1 {
-		request = fmt.Appendf(request, "X-Timeout-Ms: %d\r\n", p.TimeoutMs)
-	}
-	if kind == kindPut {
-		request = append(fmt.Appendf(request, "Content-Length: %d\r\n\r\n%019d:", p.ValueSize, writeID), getContent(writeID, p.ValueSize)...)
-	} else {
-		request = append(request, "\r\n"...)
-	}
-	c.buffer = request
-	c.SetDeadline(deadline)
-	c.Write(request)
-	size, isClosing := 0, false
+}
+
+func (c *connection) readReply(p *profile, kind operationKind) (result reply, isClosing bool, _ error) {
+	size := 0
 	line, err := c.reader.ReadSlice('\n')
 	for ; err == nil && c.unreadCount > 0; line, err = c.reader.ReadSlice('\n') {
 		if len(line) <= 2 {
@@ -276,6 +269,43 @@ func sendRequest(p *profile, kind operationKind, key int64, writeID uint64, extr
 		_, err = io.ReadFull(c.reader, c.buffer)
 	}
 	if err != nil {
+		return reply{}, false, err
+	}
+	if kind == kindGet && result.status == 200 {
+		result.writeID, _ = strconv.ParseUint(string(c.buffer[:min(size, valueHeaderSize-1)]), 10, 64)
+		result.isCorrupt = size != p.ValueSize || !bytes.Equal(c.buffer[valueHeaderSize:], getContent(result.writeID, size))
+	}
+	if result.status >= 500 && rand.IntN(20000) == 0 {
+		log.Printf("sampled error of kind=%s: %s", kindNames[kind], bytes.TrimSpace(c.buffer))
+	}
+	return result, isClosing, nil
+}
+
+func sendRequest(p *profile, kind operationKind, key int64, writeID uint64, extraHeader string) reply {
+	if p.UsesStream == 1 {
+		return sendStreamed(p, kind, key, writeID, extraHeader)
+	}
+	deadline := time.Now().Add(time.Duration(p.TimeoutMs) * time.Millisecond)
+	c, gateway := acquireConnection(p, deadline)
+	if c == nil {
+		return reply{status: -1, code: "connect"}
+	}
+	request := appendStartLine(c.buffer[:0], p, kind, key)
+	request = append(append(request, " HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer "...), p.getToken(key)...)
+	request = append(append(request, "\r\n"...), extraHeader...)
+	if p.SendsTimeout == 1 {
+		request = fmt.Appendf(request, "X-Timeout-Ms: %d\r\n", p.TimeoutMs)
+	}
+	if kind == kindPut {
+		request = append(fmt.Appendf(request, "Content-Length: %d\r\n\r\n%019d:", p.ValueSize, writeID), getContent(writeID, p.ValueSize)...)
+	} else {
+		request = append(request, "\r\n"...)
+	}
+	c.buffer = request
+	c.SetDeadline(deadline)
+	c.Write(request)
+	result, isClosing, err := c.readReply(p, kind)
+	if err != nil {
 		if plain, ok := c.Conn.(*net.TCPConn); ok && p.ResetsOnTimeout == 1 {
 			plain.SetLinger(0)
 		}
@@ -284,13 +314,6 @@ func sendRequest(p *profile, kind operationKind, key int64, writeID uint64, extr
 			return reply{code: "timeout"}
 		}
 		return reply{code: "reset"}
-	}
-	if kind == kindGet && result.status == 200 {
-		result.writeID, _ = strconv.ParseUint(string(c.buffer[:min(size, valueHeaderSize-1)]), 10, 64)
-		result.isCorrupt = size != p.ValueSize || !bytes.Equal(c.buffer[valueHeaderSize:], getContent(result.writeID, size))
-	}
-	if result.status >= 500 && rand.IntN(20000) == 0 {
-		log.Printf("sampled error of kind=%s: %s", kindNames[kind], bytes.TrimSpace(c.buffer))
 	}
 	if isClosing {
 		c.Close()
