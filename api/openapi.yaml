@@ -478,6 +478,8 @@ paths:
       summary: List the keys whose body is on no reachable node
       tags: [admin]
       security: [{adminToken: []}]
+      parameters:
+        - {name: cursor, in: query, description: From the previous page., schema: {type: string}}
       responses:
         "200":
           description: The keys.
@@ -1470,6 +1472,7 @@ components:
         unresponsive_nodes: {type: array, items: {type: string}, description: Nodes that are up and whose answer those groups lack.}
         unconfirmed_keys: {type: array, items: {$ref: "#/components/schemas/MissingKey"}, description: Missing unless an unresponsive node holds their bodies.}
         is_truncated: {type: boolean}
+        cursor: {type: string, description: "Continues the search in a large tenant. The last page has none, and its is_truncated holds for all pages."}
     MissingKey:
       type: object
       required: [tenant, key, hash]

@@ -135,11 +135,6 @@ func (c *Client) LocateFirst(ctx context.Context, tenant, key string) (*Location
 	return get[Location](ctx, c, "/locate?"+url.Values{"tenant": {tenant}, "key": {key}, "first": {"true"}}.Encode())
 }
 
-// ListMissing returns the keys whose body no reachable node holds.
-func (c *Client) ListMissing(ctx context.Context) (*MissingList, error) {
-	return get[MissingList](ctx, c, "/missing")
-}
-
 // Reconcile repairs and collects every placement group, and returns when all are done.
 // The pass continues if ctx ends.
 func (c *Client) Reconcile(ctx context.Context) (*ReconcileResult, error) {

@@ -286,6 +286,8 @@ type MissingList struct {
 	UnconfirmedKeys []MissingKey `json:"unconfirmed_keys"`
 	// IsTruncated is set if Keys or UnconfirmedKeys does not name every affected key.
 	IsTruncated bool `json:"is_truncated"`
+	// Cursor continues the search in a large tenant. ListMissing follows it.
+	Cursor string `json:"cursor,omitempty"`
 }
 
 // MissingKey is a key whose body no reachable node holds.

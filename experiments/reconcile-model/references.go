@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"math/bits"
+)
 
 // referenceScenario describes the fingerprints. A full reference has the storage id and the key. A compact one has only
 // fingerprints of them, so a group lists it whether or not it owns the key.
@@ -48,6 +51,22 @@ func (m *model) listMatchingReferences(s *state, g, ownedKeys uint8) (keys uint8
 // Only a comparison of full storage ids with the other members shows it that it lacks a second match.
 func (m *model) mistakesCollidingBody(s *state, n uint8) bool {
 	return m.collidingNodes>>n&1 == 1 && s.groups[0].compactReferences|s.groups[1].compactReferences != 0 && !m.inventoryComparison
+}
+
+// mayMissBody reports whether node n, which lacks the listed body, can finish its pass without pulling it.
+func (m *model) mayMissBody(s *state, n uint8) bool {
+	if s.groups[0].compactReferences|s.groups[1].compactReferences == 0 {
+		return false
+	}
+	// No source answers, and the fresh lists before the report have the body only under the other group's key.
+	if m.hasDifferentKeys && !m.movedFingerprintCheck && s.moveStep > stepRelease {
+		return true
+	}
+	// No holder of the body answers the comparison.
+	own := s.maps[s.nodes[n].mapEpoch]
+	holders := m.findDurableCopies(s) & (own.members | own.previous)
+	isAnswerRequired := m.previousMembersAnswer && holders&own.previous != 0 || m.comparisonQuorum && bits.OnesCount8(holders) > 1
+	return m.collidingNodes>>n&1 == 1 && !isAnswerRequired
 }
 
 func (m *model) generateMigrationSteps(s *state) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/problem"
-	"github.com/corvane/certkv/internal/cluster/receipt"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/cluster/witness"
@@ -123,7 +122,7 @@ func (c *controlProcess) buildCoreConfig() control.CoreConfig {
 		},
 		Index: index.Options{
 			MigratedKeysPerSecond: migratedKeysPerSecond,
-			Host:                  c.host, Verifier: receipt.NewVerifier([]byte(receiptKey)), Runtime: c.Runtime(c.node.machineID), Logger: c.logger, CoreCount: 1,
+			Host:                  c.host, Verifier: newReceiptVerifier(c.node.id), Runtime: c.Runtime(c.node.machineID), Logger: c.logger, CoreCount: 1,
 			CacheBytes: pickElement(c.world, []int64{1, 1, 256 << 10}), // The first caches no values.
 		},
 		ReadStoredHeads: c.readStoredHeads,

@@ -12,12 +12,6 @@ import (
 	indexstore "github.com/corvane/certkv/internal/control/index/store"
 )
 
-// The kinds of index records, as in internal/control/index/store/README.md.
-const (
-	headPrefix      byte = 3
-	referencePrefix byte = 4
-)
-
 // damageRecords replaces each record of one kind by the result of change, and deletes it for nil. Checksums stay valid.
 func (w *world) damageRecords(replica *consensus.Replica, prefix byte, change func(key, value []byte) []byte) (recordCount int) {
 	nodeID, store := consensus.GetReplicaNodeID(replica.ID()), replica.RetainStore()
@@ -46,7 +40,9 @@ func (w *world) removeReferences() {
 	}
 	w.faults.faultyDisks = append(w.faults.faultyDisks, n)
 	w.faults.groupsWithoutReferences = append(w.faults.groupsWithoutReferences, groupID)
-	w.damageRecords(n.process.control.host.Replica(groupID), referencePrefix, func(_, _ []byte) []byte { return nil })
+	for _, prefix := range []byte{indexstore.ReferencePrefix, indexstore.CompactReferencePrefix} {
+		w.damageRecords(n.process.control.host.Replica(groupID), prefix, func(_, _ []byte) []byte { return nil })
+	}
 }
 
 // resolveDigestConflict applies the status's remedy if the replica without references differs from another and no majority
@@ -94,7 +90,7 @@ func (w *world) runWrongHeads() {
 }
 
 func (w *world) damageHeads(replica *consensus.Replica) (recordCount int) {
-	return w.damageRecords(replica, headPrefix, func(key, value []byte) []byte {
+	return w.damageRecords(replica, indexstore.HeadPrefix, func(key, value []byte) []byte {
 		if w.drawChance(0.5) {
 			return nil
 		}

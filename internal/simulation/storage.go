@@ -165,6 +165,7 @@ func (s *storageProcess) ListReferences(_ context.Context, nodeIDs []uint32, req
 		if err == nil {
 			if response.NodeID == s.controlNodeIDs[0] && request.RecentFloor == 0 && s.drawChance(0.5) {
 				clear(response.References) // The replicas of one node have silently lost their references.
+				clear(response.Fingerprints)
 			}
 			s.waitForDisk() // A slow reply lets puts overtake the list.
 			break

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,7 +66,10 @@ type testGroup struct {
 	// commits has the body of each put by the floor under which it was applied. forgetfulNodeIDs have lost them.
 	commits          map[uint64][]testHead
 	forgetfulNodeIDs []uint32
-	fullListCount    int
+	// fingerprintKey, unless nil, makes full lists have fingerprints, also of unownedHeads.
+	fingerprintKey *body.FingerprintKey
+	unownedHeads   []testHead
+	fullListCount  int
 
 	damagedNodeID      uint32 // its replica lists no reference
 	unreachableNodeIDs []uint32
@@ -73,15 +77,16 @@ type testGroup struct {
 
 type testNode struct {
 	*Service
-	cluster    *testCluster
-	id         uint32
-	maps       *clustermap.Holder
-	store      *memoryStore
-	history    memoryHistory
-	isLagging  bool // it receives no map
-	isPaused   bool // fetches from it time out
-	fetchCount int
-	onFetch    func(attachment []byte)
+	cluster      *testCluster
+	id           uint32
+	maps         *clustermap.Holder
+	store        *memoryStore
+	history      memoryHistory
+	isLagging    bool // it receives no map
+	isPaused     bool // fetches from it time out
+	fetchCount   int
+	matchedBytes int // of its answers to MatchFingerprints
+	onFetch      func(attachment []byte)
 
 	damagedRootNodeID uint32 // its root replica has the node's map, whatever that is
 }
@@ -99,11 +104,15 @@ func (l nodeLister) ListHoldings(_ context.Context, nodeIDs []uint32, _ time.Dur
 	return current.ListHoldings(l.caller.id), nodeIDs[0], nil
 }
 
+// newTestCluster returns groups that list fingerprints, each with its own key, if the test has that word in its name.
 func newTestCluster(t testing.TB, nodeCount uint32) *testCluster {
 	c := &testCluster{t: t, now: time.Unix(1e9, 0), nodes: map[uint32]*testNode{}, groups: map[uint32]*testGroup{
 		lowGroupID:  {epochFloor: 1, spans: []*wire.Span{{End: []byte("m")}}, heads: map[string]testHead{}},
 		highGroupID: {epochFloor: 1, spans: []*wire.Span{{Start: []byte("m")}}, heads: map[string]testHead{}},
 	}}
+	if strings.Contains(t.Name(), "Fingerprint") {
+		c.groups[lowGroupID].fingerprintKey, c.groups[highGroupID].fingerprintKey = &body.FingerprintKey{1}, &body.FingerprintKey{2}
+	}
 	c.current = &clustermap.Map{
 		Epoch: 1, EpochFloor: 1, History: newConfirmedHistory(1, 1), Nodes: map[uint32]*wire.Node{},
 		Groups:          map[uint32]*wire.Group{lowGroupID: {Id: lowGroupID, ReplicaIds: replicaIDs}, highGroupID: {Id: highGroupID, ReplicaIds: replicaIDs}},
@@ -172,11 +181,19 @@ func (c *testCluster) ListReferences(_ context.Context, nodeIDs []uint32, reques
 	}
 	for _, encoded := range request.Prefixes {
 		prefix, _ := body.DecodePrefix(encoded)
+		listed := slices.DeleteFunc(slices.Compact(slices.Clone(heads)), func(head testHead) bool {
+			return !prefix.Contains(head.id) || nodeIDs[0] == group.damagedNodeID
+		})
 		var references []byte
-		for _, head := range slices.Compact(slices.Clone(heads)) {
-			if prefix.Contains(head.id) && nodeIDs[0] != group.damagedNodeID {
-				references = binary.BigEndian.AppendUint32(append(references, head.id[:]...), head.size)
+		if group.fingerprintKey != nil && request.RecentFloor == 0 {
+			if !request.OmitsUnownedKeys {
+				listed = append(listed, group.unownedHeads...)
 			}
+			response.FingerprintKey, response.Fingerprints = group.fingerprintKey[:], append(response.Fingerprints, group.encodeFingerprints(listed))
+			listed = nil
+		}
+		for _, head := range listed {
+			references = binary.BigEndian.AppendUint32(append(references, head.id[:]...), head.size)
 		}
 		if response.References = append(response.References, references); len(response.References) == group.maxPrefixes {
 			break
@@ -189,6 +206,26 @@ func (c *testCluster) ListReferences(_ context.Context, nodeIDs []uint32, reques
 		c.afterSnapshot(request.GroupId)
 	}
 	return reconcile.ReplicaResponse{ListReferencesResponse: response, NodeID: nodeIDs[0]}, nil
+}
+
+func (g *testGroup) encodeFingerprints(heads []testHead) (list []byte) {
+	for _, head := range heads {
+		fingerprint := g.fingerprintKey.ComputeFingerprint(head.id)
+		list = append(list, fingerprint[:]...)
+	}
+	return list
+}
+
+func (c *testCluster) MatchFingerprints(_ context.Context, nodeID uint32, request *wire.MatchFingerprintsRequest, timeout time.Duration,
+) (*wire.MatchFingerprintsResponse, error) {
+	source := c.nodes[nodeID]
+	if source.isPaused {
+		c.now = c.now.Add(timeout)
+		return nil, errUnreachable
+	}
+	response, err := source.Reconciler.MatchFingerprints(request)
+	source.matchedBytes += len(response.GetReferences())
+	return response, err
 }
 
 func (c *testCluster) FetchBodies(ctx context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error) {
@@ -462,7 +499,8 @@ func (m *memoryStore) List(prefix body.Prefix) []body.StorageID {
 
 func (*memoryStore) ReceiveBody(source io.Reader, size int, expected body.StorageID) (segment.Body, error) {
 	data := make([]byte, size)
-	if _, err := body.ReadAndVerify(source, data, expected.GetExpectedHash()); err != nil {
+	_, err := io.ReadFull(source, data)
+	if err := errors.Join(err, expected.Verify(data)); err != nil {
 		return segment.Body{}, err
 	}
 	return segment.Body{StorageID: expected, Data: data}, nil

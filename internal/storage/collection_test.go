@@ -95,7 +95,13 @@ func TestCollectionKeepsCommittedCopy(t *testing.T) {
 		"response is truncated": func(c *testCluster, node *testNode, value segment.Body) {
 			c.putKey("a", value, 1, 2)
 			c.fence()
-			c.groups[lowGroupID].editResponse = func(response *wire.ListReferencesResponse) { response.References[0] = response.References[0][:20] }
+			c.groups[lowGroupID].editResponse = func(response *wire.ListReferencesResponse) {
+				if response.FingerprintKey != nil {
+					response.Fingerprints[0] = response.Fingerprints[0][:5]
+				} else {
+					response.References[0] = response.References[0][:20]
+				}
+			}
 			require.False(c.t, node.reconcileOne().IsComplete)
 		},
 		"last reference moves to another index group": func(c *testCluster, node *testNode, value segment.Body) {

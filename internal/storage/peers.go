@@ -22,6 +22,12 @@ func (p peers) FetchBodies(ctx context.Context, nodeID uint32, request *wire.Fet
 	return wire.FetchBodies.On(rpc.LaneBulk).Transfer(ctx, p.client, p.maps.Get().GetTarget(nodeID), request, timeout)
 }
 
+func (p peers) MatchFingerprints(ctx context.Context, nodeID uint32, request *wire.MatchFingerprintsRequest, timeout time.Duration,
+) (*wire.MatchFingerprintsResponse, error) {
+	response, _, err := wire.MatchFingerprints.Transfer(ctx, p.client, p.maps.Get().GetTarget(nodeID), request, timeout)
+	return response, err
+}
+
 func (p peers) ListReferences(ctx context.Context, nodeIDs []uint32, request *wire.ListReferencesRequest, timeout time.Duration) (reconcile.ReplicaResponse, error) {
 	response, nodeID, err := routing.CallAny(ctx, p.client, p.maps.Get(), nodeIDs, wire.ListReferences, request, timeout)
 	return reconcile.ReplicaResponse{ListReferencesResponse: response, NodeID: nodeID}, err

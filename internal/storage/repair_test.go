@@ -218,7 +218,11 @@ func TestMissingBodyIsReportedUntilASourceReturns(t *testing.T) {
 	node.runDueBatches()
 	report := node.exchangeHeartbeat(orders...).Reports[0]
 	require.EqualValues(t, 1, report.MissingCount)
-	require.Equal(t, value.StorageID[:], report.MissingStorageIds)
+	expectedID := value.StorageID
+	if key := c.groups[lowGroupID].fingerprintKey; key != nil {
+		expectedID = key.ComputeFingerprint(expectedID).GetOpaqueID()
+	}
+	require.Equal(t, expectedID[:], report.MissingStorageIds)
 	require.Equal(t, []uint32{3}, report.AnsweredNodeIds, "node 2 did not answer, and so may hold the body")
 	require.Zero(t, node.runDueBatches(), "the retry is delayed")
 

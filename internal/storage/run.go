@@ -259,6 +259,12 @@ func (p *process) registerHandlers(server *rpc.Server) {
 		return response, err
 	})
 	wire.FetchChunks.AddFastPath(server, admitAsync(p, p.startFetchChunks))
+	wire.MatchFingerprints.Handle(server, func(_ context.Context, call *rpc.Incoming, request *wire.MatchFingerprintsRequest) (*wire.MatchFingerprintsResponse, error) {
+		if err := p.admitRequest(call); err != nil {
+			return nil, err
+		}
+		return p.service.Reconciler.MatchFingerprints(request)
+	})
 	wire.HoldBody.HandleInline(server, p.holdBody)
 	p.serveAsWitness(server)
 	wire.AnnounceEpoch.Handle(server, func(ctx context.Context, call *rpc.Incoming, request *wire.MapEpoch) (*wire.Empty, error) {

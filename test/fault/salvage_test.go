@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +83,31 @@ func (s *scenario) salvageGroup(group admin.Group, flags ...string) (report stri
 		lostKeys[lost.Key] = true
 	}
 	return report, lostKeys
+}
+
+// unnamedLoss is what the report of a salvage says about the keys of one tenant that it cannot name.
+type unnamedLoss struct {
+	count  int
+	ranges [][2]string
+}
+
+func parseUnnamedLoss(t *testing.T, report string) (loss unnamedLoss) {
+	for _, match := range regexp.MustCompile(`has lost about (\d+) further keys`).FindAllStringSubmatch(report, -1) {
+		count, err := strconv.Atoi(match[1])
+		require.NoError(t, err)
+		loss.count += count
+	}
+	for _, match := range regexp.MustCompile(`read the keys from (".*") of tenant id \w+ up to (".*") of`).FindAllStringSubmatch(report, -1) {
+		start, startErr := strconv.Unquote(match[1])
+		end, endErr := strconv.Unquote(match[2])
+		require.NoError(t, errors.Join(startErr, endErr))
+		loss.ranges = append(loss.ranges, [2]string{start, end})
+	}
+	return loss
+}
+
+func (l unnamedLoss) hasKey(key string) bool {
+	return slices.ContainsFunc(l.ranges, func(bounds [2]string) bool { return bounds[0] <= key && key < bounds[1] })
 }
 
 func (s *scenario) resumeCollectionAfterSalvage() {
@@ -165,13 +192,15 @@ func TestSalvageLosesOnlyKeysThatNoReplicaHolds(t *testing.T) {
 		s.StopNodes(controlNodes...)
 		require.NotEmpty(t, s.listReplicaFiles(group.Voters[0], fmt.Sprintf("damaged/group-%d", group.ID)))
 		var lostKeys map[string]bool
+		var unnamed unnamedLoss
 		for _, salvaged := range groups {
-			if _, keys := s.salvageGroup(salvaged, "--accept-rollback"); salvaged.ID == group.ID {
-				lostKeys = keys
+			if report, keys := s.salvageGroup(salvaged, "--accept-rollback"); salvaged.ID == group.ID {
+				lostKeys, unnamed = keys, parseUnnamedLoss(t, report)
 			}
 		}
-		require.NotEmpty(t, lostKeys)
-		require.Less(t, len(lostKeys), 400, "16 KiB hold fewer than 800 heads")
+		lostCount := len(lostKeys) + unnamed.count
+		require.Positive(t, lostCount)
+		require.Less(t, lostCount, 400, "16 KiB hold fewer than 800 heads")
 		s.StartNodes(controlNodes...)
 		s.waitForService()
 		s.startLoad()
@@ -180,11 +209,11 @@ func TestSalvageLosesOnlyKeysThatNoReplicaHolds(t *testing.T) {
 		s.waitForService()
 		usage, err := tenant.GetUsage(t.Context())
 		require.NoError(t, err)
-		require.EqualValues(t, salvageKeyCount-len(lostKeys), usage.KeyCount)
+		require.EqualValues(t, salvageKeyCount-lostCount, usage.KeyCount)
 		visitKeys(func(number int, key string) error {
 			item, err := tenant.Get(t.Context(), key, nil)
 			switch {
-			case lostKeys[key] && number%2 != 0 && errors.Is(err, client.ErrNotFound): // The logs have the even keys.
+			case (lostKeys[key] || unnamed.hasKey(key)) && number%2 != 0 && errors.Is(err, client.ErrNotFound): // The logs have the even keys.
 				return nil
 			case lostKeys[key] || err != nil || string(item.Value) != key || item.Version != entries[number].Version:
 				return errors.Join(err, fmt.Errorf("key %s has is_lost=%t and item %+v", key, lostKeys[key], item))

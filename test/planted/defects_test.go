@@ -9,7 +9,7 @@ var lostBody = []history.Promise{history.PromiseDurable, history.PromiseCopies}
 var omitReferences = substitution{
 	"control/index/references.go", "			response.References = append",
 	"if g := s.getGroup(request.GroupId); g != nil && uint32(g.replica.(interface{ ID() uint64 }).ID()) == 1 {\n" +
-		"references = references[:0]\n}\nresponse.References = append",
+		"references, fingerprints = nil, nil\n}\nresponse.References = append",
 }
 
 // preferDamagedNode makes shared scans ask node 1 first. Otherwise the ids and leaders decide whether any scan does.

@@ -161,7 +161,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"floor of a shared scan", "storage", "TestSharedScanDeletesAndReportsUnderItsOwnFence",
-		substitution{"storage/reconcile/pass.go", "references, current.epochFloor)", "references, epochFloor)"},
+		substitution{"storage/reconcile/pass.go", "&lists[index], current.epochFloor)", "&lists[index], epochFloor)"},
 	},
 	{
 		"order of shared and earlier lists", "storage", "TestSharedScanDoesNotDeleteWhatANewerListBrought",
@@ -178,6 +178,34 @@ var removedSafeguards = []struct {
 	{
 		"nonce of a settled floor", "control/scheduler", "TestSettledFloorCountsOnlyWithTheReportsOfEarlierTerms",
 		substitution{"control/scheduler/gateway_exit.go", "!reporter.reportClock.completeUntil.IsZero()", "true"},
+	},
+	{
+		"comparison of the bodies behind fingerprints", "storage", "TestMemberPullsASecondBodyWithTheFingerprintOfOneThatItHas",
+		substitution{"storage/reconcile/match.go", "	request := buildMatchRequest(", "if !slices.Contains(isResolved, false) {\nreturn nil\n}\nrequest := buildMatchRequest("},
+	},
+	{
+		"answers to a comparison of fingerprints", "storage", "TestNewMemberIsNotDoneUntilItHasComparedItsFingerprints",
+		substitution{"storage/reconcile/match.go", "current.isUncompared = true", ""},
+	},
+	{
+		"check for a new fingerprint after a move", "storage", "TestUnresolvedFingerprintOutlastsAMoveToAGroupWithAnotherKey",
+		substitution{"storage/reconcile/fingerprints.go", "len(gained) > 0", "false"},
+	},
+	{
+		"omission of unowned fingerprints", "storage", "TestFingerprintOfAnUnownedKeyIsNotMissing",
+		substitution{"storage/reconcile/pass.go", "omitsUnownedKeys: true", "omitsUnownedKeys: false"},
+	},
+	{
+		"fingerprint key of a shared scan", "control/index", "TestScanUnderAnotherFingerprintKeyIsNotShared",
+		substitution{"control/index/references.go", "prefix, p.read.GetFingerprintKey()}", "prefix, body.FingerprintKey{}}"},
+	},
+	{
+		"ownership of a fingerprint in a search by hash", "control/index", "TestUnownedKeysAreListedButAnswerNoSearch",
+		substitution{"control/index/state/find_hash.go", "live != nil && !hasUncoveredHead", "live != nil"},
+	},
+	{
+		"feature level of a salvaged fingerprint key", "control/index/state", "TestSalvageThatLosesTheFingerprintKeyKeepsItsNewOne",
+		substitution{"control/index/state/salvage.go", "if hasCompactHead {", "if false {"},
 	},
 	{
 		"fence of a shared scan", "control/index", "TestScanIsSharedOnlyWhileItIsValid",

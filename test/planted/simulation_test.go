@@ -37,16 +37,33 @@ var simulatedDefects = []struct {
 	},
 	{
 		"migration drops a reference", "", simulation.SafeDeletion,
-		substitution{
-			"control/index/state/migration.go", "		if len(head) > 0 {",
-			"m.updateSecondaryIndexes(key, store.ParseHeadSummary(head), store.HeadSummary{})\nif len(head) > 0 {",
-		},
+		substitution{"control/index/state/secondary.go", "m.addReference(key, head, true)", ""},
+	},
+	{
+		"fingerprint lists lack the full references", "", simulation.SafeDeletion,
+		substitution{"control/index/references.go", "	if hasFingerprints && err == nil {", "if hasFingerprints && err == nil {\nresult.references = nil"},
+	},
+	{
+		"keys share a fingerprint's reference", "", simulation.SafeDeletion,
+		substitution{"control/index/store/compact_reference.go", "body.SumOfIndexKey, key)", "body.SumOfIndexKey, nil)"},
+	},
+	{
+		"import writes no fingerprint", "", simulation.SafeDeletion,
+		substitution{"control/index/state/secondary.go", "if next.Exists() {", "if next.Exists() && (m.next.Owns(key) || !isCompact) {"},
+	},
+	{
+		"fingerprints are matched with one key", "", simulation.SafeDeletion,
+		substitution{"storage/reconcile/fingerprints.go", "if !slices.Contains(s.keys, key) {", "if len(s.keys) == 0 {"},
+	},
+	{
+		"move loses the fingerprint key", "", simulation.SafeDeletion,
+		substitution{"control/index/state/apply_move.go", "FingerprintKey: m.next.Ownership.FingerprintKey,", "FingerprintKey: map[bool][]byte{true: m.next.Ownership.FingerprintKey}[move == nil],"},
 	},
 	{
 		"recent pass deletes older bodies", "", simulation.SafeDeletion,
 		substitution{
 			"storage/reconcile/recent.go", "		current.missing = r.selectAbsent(references)",
-			"slices.SortFunc(references, compareReferences)\nr.deleteUnlisted(current.order.prefix, references, epochFloor)\ncurrent.missing = r.selectAbsent(references)",
+			"slices.SortFunc(references, compareReferences)\nr.deleteUnlisted(current.order.prefix, &referenceList{references: references}, epochFloor)\ncurrent.missing = r.selectAbsent(references)",
 		},
 	},
 	{

@@ -19,7 +19,7 @@ var headFormats = map[string]recordFormat{"protobuf": encodeProtobufHead, "compa
 
 var referenceFormats = map[string]recordFormat{
 	"none": nil, "keyed": encodeKeyedReference, "keyless": encodeKeylessReference, "fingerprint": encodeFingerprintReference,
-	"tenant-fingerprint": encodeTenantFingerprintReference, "keyed-fingerprint": encodeKeyedFingerprintReference,
+	"product": encodeProductReference, "tenant-fingerprint": encodeTenantFingerprintReference, "keyed-fingerprint": encodeKeyedFingerprintReference,
 }
 
 func mixBits(x uint64) uint64 {
@@ -40,7 +40,7 @@ func appendIndexKey(buffer []byte, index uint64) []byte {
 	const stride = math.MaxUint64 / keysPerTenant
 	noise := mixBits(index)
 	position := index%keysPerTenant*stride + noise%stride
-	buffer = binary.BigEndian.AppendUint64(buffer, (index/keysPerTenant+1)<<32|mixBits(index/keysPerTenant)>>32)
+	buffer = binary.BigEndian.AppendUint64(buffer, wire.MakeTenantID((index/keysPerTenant+1)<<40, index/keysPerTenant+1))
 	buffer = appendHex(append(buffer, "assets/"...), position>>56, 2)
 	buffer = appendHex(append(buffer, '/'), position>>48, 2)
 	buffer = appendHex(append(buffer, '/'), position, 12)
@@ -61,9 +61,12 @@ func computeHash(index uint64, generation uint8) (hash [32]byte) {
 	return hash
 }
 
-// computeSize is log-uniform from 200 bytes to about 800 KB.
+// computeSize is log-uniform from 200 bytes to about 800 KB, or with -chosen to 6 KB.
 func computeSize(index uint64) uint64 {
 	noise := mixBits(^index)
+	if *isChosen {
+		return (200 + noise%200) << (noise >> 32 % 5)
+	}
 	return (200 + noise%200) << (noise >> 32 % 12)
 }
 
@@ -72,12 +75,15 @@ func computeVersion(index uint64) uint64 { return mixBits(index^0xabcdef<<32) % 
 func encodeProtobufHead(key, value []byte, index uint64, generation uint8) ([]byte, []byte) {
 	key = appendIndexKey(append(key, store.HeadPrefix), index)
 	hash, noise := computeHash(index, generation), uint32(mixBits(index+1))
-	put := wire.Put{Body: &wire.BodyRef{Hash: hash[:], Size: uint32(computeSize(index))}}
+	put := wire.Put{Body: &wire.BodyRef{Hash: hash[:], Size: uint32(computeSize(index)), Placement: uint32(getPlacement(index))}}
 	value = store.AppendHead(value, computeVersion(index), store.Expiry{}, nil)
 	return key, store.AppendHeadContent(value, key[1:], &put, []uint32{31 + noise%600, 31 + noise>>16%600})
 }
 
-var codecs = sync.Pool{New: func() any { return new(store.HeadCodec) }}
+var (
+	codecs   = sync.Pool{New: func() any { return new(store.HeadCodec) }}
+	encoders = sync.Pool{New: func() any { return new(store.SecondaryEncoder) }}
+)
 
 func encodeCompactHead(key, value []byte, index uint64, generation uint8) ([]byte, []byte) {
 	codec := codecs.Get().(*store.HeadCodec)
@@ -94,7 +100,7 @@ func encodeMinimalHead(key, value []byte, index uint64, generation uint8) ([]byt
 }
 
 func encodeKeyedReference(key, value []byte, index uint64, generation uint8) ([]byte, []byte) {
-	key = appendIndexKey(store.AppendReferenceKey(key, body.StorageID(computeHash(index, generation)), nil), index)
+	key = appendIndexKey(store.AppendReferenceKey(key, summarizeHead(index, generation).GetBodyRef().StorageID, nil), index)
 	return key, binary.BigEndian.AppendUint32(value, uint32(computeSize(index)))
 }
 

@@ -23,72 +23,78 @@ import (
 const readerCount = 8
 
 // writeTable writes the records of generation 0 with the ranks from start to end, as a table of the last level.
-func writeTable(fs vfs.FS, path string, encode recordFormat, isByHash bool, start, end uint64) (byteCount uint64) {
+func writeTable(fs vfs.FS, path string, encode recordFormat, getIndex func(rank uint64) uint64, start, end uint64) (byteCount uint64) {
 	options := makeOptions()
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(must(fs.Create(path, vfs.WriteCategoryUnspecified))),
 		options.MakeWriterOptions(6, options.FormatMajorVersion.MaxTableFormat()))
 	var key, value []byte
 	for rank := start; rank < end; rank++ {
-		index := rank
-		if isByHash {
-			index = rank * rankInverse % *keyCount
-		}
-		key, value = encode(key[:0], value[:0], index, 0)
+		key, value = encode(key[:0], value[:0], getIndex(rank), 0)
 		checkError(writer.Set(key, value))
 	}
 	checkError(writer.Close())
 	return must(writer.Metadata()).Size
 }
 
+func getIndexByKey(rank uint64) uint64 { return rank }
+
+func getIndexByHash(rank uint64) uint64 { return rank * rankInverse % *keyCount }
+
 // printSizes writes the first 200,000 records of each format, of a group of 2^27 keys.
 func printSizes() {
 	const recordCount = 200_000
 	*keyCount = 1 << 27
-	printFormats := func(formats map[string]recordFormat, isByHash bool) {
+	printFormats := func(formats map[string]recordFormat, getIndex func(rank uint64) uint64) {
 		for _, name := range slices.Sorted(maps.Keys(formats)) {
-			if encode := formats[name]; encode != nil {
-				fmt.Printf("%s %.1f, ", name, float64(writeTable(vfs.NewMem(), "table", encode, isByHash, 0, recordCount))/recordCount)
+			if encode := formats[name]; encode != nil && name != "product" { // Only build sorts its records.
+				fmt.Printf("%s %.1f, ", name, float64(writeTable(vfs.NewMem(), "table", encode, getIndex, 0, recordCount))/recordCount)
 			}
 		}
 	}
-	printFormats(headFormats, false)
-	printFormats(referenceFormats, true)
+	printFormats(headFormats, getIndexByKey)
+	printFormats(referenceFormats, getIndexByHash)
 	fmt.Println("bytes per record")
 }
 
 func buildDatabase(db *pebble.DB) {
-	ingestRecords := func(encode recordFormat, isByHash bool) {
+	ingestRecords := func(encode recordFormat, getIndex func(rank uint64) uint64) {
+		startBytes := db.Metrics().Total().TablesSize
+		defer func() { fmt.Printf(" %.1f", float64(db.Metrics().Total().TablesSize-startBytes)/float64(*keyCount)) }()
 		pace.SystemRuntime{}.RunAll(int(*keyCount / *tableRecordCount), runtime.GOMAXPROCS(0), func(table int) {
 			path, start := filepath.Join(*directory, fmt.Sprintf("input-%d", table)), uint64(table)**tableRecordCount
-			writeTable(vfs.Default, path, encode, isByHash, start, start+*tableRecordCount)
+			writeTable(vfs.Default, path, encode, getIndex, start, start+*tableRecordCount)
 			checkError(db.Ingest(context.Background(), []string{path}))
 		})
 	}
-	ingestRecords(headFormats[*headFormatName], false)
-	if encode := referenceFormats[*referenceFormatName]; encode != nil {
-		ingestRecords(encode, true)
+	fmt.Print("build: bytes per record of each kind:")
+	ingestRecords(headFormats[*headFormatName], getIndexByKey)
+	for _, encode := range listSecondaryFormats() {
+		ingestRecords(encode, sortIndexes(encode))
 	}
-	fmt.Print("build")
 }
 
-// overwriteKeys applies batches of 100 overwrites, and waits for the compactions. It reads no previous head.
+// overwriteKeys applies batches of overwrites, and waits for the compactions. It reads no previous head.
 func overwriteKeys(db *pebble.DB) {
-	encodeHead, encodeReference := headFormats[*headFormatName], referenceFormats[*referenceFormatName]
+	encodeHead, secondaryFormats := headFormats[*headFormatName], listSecondaryFormats()
 	generations, startCPU := make([]uint8, *keyCount), readCPUSeconds()
 	var writes store.SortedWrites
 	var key, value []byte
 	for count := 1; count <= *writeCount; count++ {
 		index := rand.Uint64N(*keyCount) //nolint:gosec // A workload needs no secret numbers.
-		generations[index]++
+		for _, encode := range secondaryFormats {
+			key, value = encode(key[:0], value[:0], index, generations[index])
+			writes.Add(pebble.InternalKeyKindDelete, key, nil)
+		}
+		if generations[index]++; *isChosen {
+			placements[index] = choosePlacement(^uint64(count / 64))
+		}
 		key, value = encodeHead(key[:0], value[:0], index, generations[index])
 		writes.Add(pebble.InternalKeyKindSet, key, value)
-		if encodeReference != nil {
-			key, value = encodeReference(key[:0], value[:0], index, generations[index]-1)
-			writes.Add(pebble.InternalKeyKindDelete, key, nil)
-			key, value = encodeReference(key[:0], value[:0], index, generations[index])
+		for _, encode := range secondaryFormats {
+			key, value = encode(key[:0], value[:0], index, generations[index])
 			writes.Add(pebble.InternalKeyKindSet, key, value)
 		}
-		if count%100 == 0 {
+		if count%*batchSize == 0 {
 			batch := db.NewBatch()
 			writes.MoveTo(batch)
 			checkError(batch.Commit(pebble.NoSync))

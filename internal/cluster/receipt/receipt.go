@@ -93,3 +93,11 @@ func (v *Verifier) getSigners(nodeID uint32) (signers []*Signer) {
 	v.signers.Store(nodeID, signers)
 	return signers
 }
+
+// DeriveFingerprintKey returns the key that a new index group logs. Storage nodes hash each body once for each distinct
+// key, so all groups should have the same.
+func (v *Verifier) DeriveFingerprintKey() []byte {
+	mac := hmac.New(sha256.New, v.masterKeys[0])
+	mac.Write([]byte("fingerprint key"))
+	return mac.Sum(nil)[:body.FingerprintKeySize]
+}

@@ -1004,7 +1004,8 @@ type ListKeysResponse struct {
 	// Every live key in [start, next_start) is in entries. It equals start if the group does not own start,
 	// and end if the scan is complete.
 	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
-	// The encoded Head of a live, owned key in [start, end) with the hash, if there is one.
+	// The encoded Head of a live, owned key in [start, end) with the hash, if there is one. It may have only the hash, the
+	// size and the placement.
 	MatchingHead []byte `protobuf:"bytes,14,opt,name=matching_head,json=matchingHead,proto3" json:"matching_head,omitempty"`
 	// The parts of [start, end) that the search for the hash has covered.
 	SearchedSpans []*Span `protobuf:"bytes,15,rep,name=searched_spans,json=searchedSpans,proto3" json:"searched_spans,omitempty"`
@@ -1144,9 +1145,11 @@ type ListReferencesRequest struct {
 	MinSharedFloor uint64 `protobuf:"varint,4,opt,name=min_shared_floor,json=minSharedFloor,proto3" json:"min_shared_floor,omitempty"`
 	// If not 0, the lists have the bodies of the puts that the group applied under this floor or a later one, unsorted, and
 	// whether or not a key still refers to them. The prefixes must have one length. From feature level 3 on.
-	RecentFloor   uint64 `protobuf:"varint,5,opt,name=recent_floor,json=recentFloor,proto3" json:"recent_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecentFloor uint64 `protobuf:"varint,5,opt,name=recent_floor,json=recentFloor,proto3" json:"recent_floor,omitempty"`
+	// The fingerprints omit the keys that the group stores without owning them, unless those are too many to read.
+	OmitsUnownedKeys bool `protobuf:"varint,6,opt,name=omits_unowned_keys,json=omitsUnownedKeys,proto3" json:"omits_unowned_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListReferencesRequest) Reset() {
@@ -1214,6 +1217,13 @@ func (x *ListReferencesRequest) GetRecentFloor() uint64 {
 	return 0
 }
 
+func (x *ListReferencesRequest) GetOmitsUnownedKeys() bool {
+	if x != nil {
+		return x.OmitsUnownedKeys
+	}
+	return false
+}
+
 type ListReferencesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per prefix: distinct references in order, each a 32-byte storage id and a 4-byte big-endian size.
@@ -1225,8 +1235,13 @@ type ListReferencesResponse struct {
 	FencedFloor uint64 `protobuf:"varint,4,opt,name=fenced_floor,json=fencedFloor,proto3" json:"fenced_floor,omitempty"`
 	// The replica has forgotten a put since recent_floor, so its lists are empty.
 	LacksRecentCommits bool `protobuf:"varint,5,opt,name=lacks_recent_commits,json=lacksRecentCommits,proto3" json:"lacks_recent_commits,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From feature level 3 on, except in a recent list: one per element of references, with the distinct body.Fingerprint
+	// values of further bodies in order. They include those of keys that the group stores without owning them.
+	Fingerprints [][]byte `protobuf:"bytes,6,rep,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// The body.FingerprintKey of fingerprints.
+	FingerprintKey []byte `protobuf:"bytes,7,opt,name=fingerprint_key,json=fingerprintKey,proto3" json:"fingerprint_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListReferencesResponse) Reset() {
@@ -1294,6 +1309,20 @@ func (x *ListReferencesResponse) GetLacksRecentCommits() bool {
 	return false
 }
 
+func (x *ListReferencesResponse) GetFingerprints() [][]byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *ListReferencesResponse) GetFingerprintKey() []byte {
+	if x != nil {
+		return x.FingerprintKey
+	}
+	return nil
+}
+
 type RaiseEpochFloorRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	GroupId    uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1357,10 +1386,13 @@ func (x *RaiseEpochFloorRequest) GetRequiredFloor() uint64 {
 
 // Names the keys that reference bodies, for the report of missing bodies.
 type FindKeysRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	StorageIds    [][]byte               `protobuf:"bytes,2,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Each may be the opaque id of a body.Fingerprint.
+	StorageIds [][]byte `protobuf:"bytes,2,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
+	Limit      uint32   `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The next_key of the previous response.
+	StartKey      []byte `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,10 +1448,19 @@ func (x *FindKeysRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *FindKeysRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
 type FindKeysResponse struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Keys       [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	StorageIds [][]byte               `protobuf:"bytes,2,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the search has yet to read the heads from this key on.
+	NextKey    []byte   `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	Keys       [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	StorageIds [][]byte `protobuf:"bytes,2,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
 	// From the keys' heads. Release 33871786 omits them, and its storage ids equal the hashes.
 	Hashes        [][]byte `protobuf:"bytes,3,rep,name=hashes,proto3" json:"hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1454,6 +1495,13 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindKeysResponse) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
 }
 
 func (x *FindKeysResponse) GetKeys() [][]byte {
@@ -2075,13 +2123,14 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"elapsed_ms\x18\r \x01(\x03R\telapsedMs\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xbe\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xec\x01\n" +
 	"\x15ListReferencesRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\rR\bprefixes\x12!\n" +
 	"\ffenced_floor\x18\x03 \x01(\x04R\vfencedFloor\x12(\n" +
 	"\x10min_shared_floor\x18\x04 \x01(\x04R\x0eminSharedFloor\x12!\n" +
-	"\frecent_floor\x18\x05 \x01(\x04R\vrecentFloor\"\xdd\x01\n" +
+	"\frecent_floor\x18\x05 \x01(\x04R\vrecentFloor\x12,\n" +
+	"\x12omits_unowned_keys\x18\x06 \x01(\bR\x10omitsUnownedKeys\"\xaa\x02\n" +
 	"\x16ListReferencesResponse\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x03(\fR\n" +
@@ -2091,18 +2140,22 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
 	"ownedSpans\x12!\n" +
 	"\ffenced_floor\x18\x04 \x01(\x04R\vfencedFloor\x120\n" +
-	"\x14lacks_recent_commits\x18\x05 \x01(\bR\x12lacksRecentCommits\"{\n" +
+	"\x14lacks_recent_commits\x18\x05 \x01(\bR\x12lacksRecentCommits\x12\"\n" +
+	"\ffingerprints\x18\x06 \x03(\fR\ffingerprints\x12'\n" +
+	"\x0ffingerprint_key\x18\a \x01(\fR\x0efingerprintKey\"{\n" +
 	"\x16RaiseEpochFloorRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
 	"epochFloor\x12%\n" +
-	"\x0erequired_floor\x18\x0e \x01(\x04R\rrequiredFloor\"c\n" +
+	"\x0erequired_floor\x18\x0e \x01(\x04R\rrequiredFloor\"\x80\x01\n" +
 	"\x0fFindKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vstorage_ids\x18\x02 \x03(\fR\n" +
 	"storageIds\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"_\n" +
-	"\x10FindKeysResponse\x12\x12\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"z\n" +
+	"\x10FindKeysResponse\x12\x19\n" +
+	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1f\n" +
 	"\vstorage_ids\x18\x02 \x03(\fR\n" +
 	"storageIds\x12\x16\n" +

@@ -38,6 +38,8 @@ type IndexEntry struct {
 	RewindFromMs int64 `protobuf:"varint,23,opt,name=rewind_from_ms,json=rewindFromMs,proto3" json:"rewind_from_ms,omitempty"`
 	// Set if it exceeds Ownership.feature_level. It holds from this entry on.
 	FeatureLevel uint32 `protobuf:"varint,24,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// Set with a feature_level of 3 or more. The entry that first reaches level 3 decides Ownership.fingerprint_key.
+	FingerprintKey []byte `protobuf:"bytes,31,opt,name=fingerprint_key,json=fingerprintKey,proto3" json:"fingerprint_key,omitempty"`
 	// If basis_index is not 0, previous_heads has the identity of the head of each key of the operation, as
 	// of that log index. A replica that knows the key to be unchanged since then need not read it.
 	BasisIndex    uint64   `protobuf:"varint,2,opt,name=basis_index,json=basisIndex,proto3" json:"basis_index,omitempty"`
@@ -141,6 +143,13 @@ func (x *IndexEntry) GetFeatureLevel() uint32 {
 	return 0
 }
 
+func (x *IndexEntry) GetFingerprintKey() []byte {
+	if x != nil {
+		return x.FingerprintKey
+	}
+	return nil
+}
+
 func (x *IndexEntry) GetBasisIndex() uint64 {
 	if x != nil {
 		return x.BasisIndex
@@ -232,7 +241,7 @@ func (x *IndexEntry) GetMigrationStep() *MigrationStep {
 	return nil
 }
 
-// Rewrites heads in the compact format. It has no effect during a move or a suspension, or after the last step.
+// Rewrites heads and their references in the compact format. It has no effect during a move or a suspension, or after the last step.
 type MigrationStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -542,9 +551,11 @@ type Ownership struct {
 	// Like an ImportRecord of all keys. It replaces those that imports no longer has.
 	RoutesEpochFloor uint64 `protobuf:"varint,114,opt,name=routes_epoch_floor,json=routesEpochFloor,proto3" json:"routes_epoch_floor,omitempty"`
 	// Present while heads from before feature level 3 may remain.
-	Migration     *Migration `protobuf:"bytes,10,opt,name=migration,proto3" json:"migration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Migration *Migration `protobuf:"bytes,10,opt,name=migration,proto3" json:"migration,omitempty"`
+	// The body.FingerprintKey of compact references and hints, from feature level 3 on. It never changes.
+	FingerprintKey []byte `protobuf:"bytes,11,opt,name=fingerprint_key,json=fingerprintKey,proto3" json:"fingerprint_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ownership) Reset() {
@@ -633,6 +644,13 @@ func (x *Ownership) GetMigration() *Migration {
 	return nil
 }
 
+func (x *Ownership) GetFingerprintKey() []byte {
+	if x != nil {
+		return x.FingerprintKey
+	}
+	return nil
+}
+
 // The group executes no write in span whose deadline_routes_epoch is below routes_epoch.
 type ImportRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -690,7 +708,7 @@ var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a#internal/cluster/wire/command.proto\x1a!internal/cluster/wire/index.proto\x1a(internal/cluster/wire/index_legacy.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xe0\x06\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a#internal/cluster/wire/command.proto\x1a!internal/cluster/wire/index.proto\x1a(internal/cluster/wire/index_legacy.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\x89\a\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -700,7 +718,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x10earliest_time_ms\x18\x1d \x01(\x03R\x0eearliestTimeMs\x12<\n" +
 	"\x0eaccepted_clock\x18\x16 \x01(\v2\x15.certkv.AcceptedClockR\racceptedClock\x12$\n" +
 	"\x0erewind_from_ms\x18\x17 \x01(\x03R\frewindFromMs\x12#\n" +
-	"\rfeature_level\x18\x18 \x01(\rR\ffeatureLevel\x12\x1f\n" +
+	"\rfeature_level\x18\x18 \x01(\rR\ffeatureLevel\x12'\n" +
+	"\x0ffingerprint_key\x18\x1f \x01(\fR\x0efingerprintKey\x12\x1f\n" +
 	"\vbasis_index\x18\x02 \x01(\x04R\n" +
 	"basisIndex\x12%\n" +
 	"\x0eprevious_heads\x18\x03 \x03(\fR\rpreviousHeads\x121\n" +
@@ -739,7 +758,7 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
 	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\x12'\n" +
 	"\x0fis_contradicted\x18U \x01(\bR\x0eisContradicted\x12'\n" +
-	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\xe7\x02\n" +
+	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\x90\x03\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +
@@ -749,7 +768,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\aimports\x18q \x03(\v2\x14.certkv.ImportRecordR\aimports\x12,\n" +
 	"\x12routes_epoch_floor\x18r \x01(\x04R\x10routesEpochFloor\x12/\n" +
 	"\tmigration\x18\n" +
-	" \x01(\v2\x11.certkv.MigrationR\tmigration\"S\n" +
+	" \x01(\v2\x11.certkv.MigrationR\tmigration\x12'\n" +
+	"\x0ffingerprint_key\x18\v \x01(\fR\x0efingerprintKey\"S\n" +
 	"\fImportRecord\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12!\n" +
 	"\froutes_epoch\x18\x02 \x01(\x04R\vroutesEpochB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"

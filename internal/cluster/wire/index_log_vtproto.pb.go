@@ -40,6 +40,11 @@ func (m *IndexEntry) CloneVT() *IndexEntry {
 	r.IsSuspension = m.IsSuspension
 	r.Repair = m.Repair.CloneVT()
 	r.MigrationStep = m.MigrationStep.CloneVT()
+	if rhs := m.FingerprintKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FingerprintKey = tmpBytes
+	}
 	if rhs := m.PreviousHeads; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -223,6 +228,11 @@ func (m *Ownership) CloneVT() *Ownership {
 		}
 		r.Imports = tmpContainer
 	}
+	if rhs := m.FingerprintKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FingerprintKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -376,6 +386,9 @@ func (this *IndexEntry) EqualVT(that *IndexEntry) bool {
 		return false
 	}
 	if !this.MigrationStep.EqualVT(that.MigrationStep) {
+		return false
+	}
+	if string(this.FingerprintKey) != string(that.FingerprintKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -567,6 +580,9 @@ func (this *Ownership) EqualVT(that *Ownership) bool {
 	if !this.Migration.EqualVT(that.Migration) {
 		return false
 	}
+	if string(this.FingerprintKey) != string(that.FingerprintKey) {
+		return false
+	}
 	if len(this.Imports) != len(that.Imports) {
 		return false
 	}
@@ -648,6 +664,15 @@ func (m *IndexEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FingerprintKey) > 0 {
+		i -= len(m.FingerprintKey)
+		copy(dAtA[i:], m.FingerprintKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FingerprintKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.MigrationStep != nil {
 		size, err := m.MigrationStep.MarshalToSizedBufferVT(dAtA[:i])
@@ -1174,6 +1199,13 @@ func (m *Ownership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
+	if len(m.FingerprintKey) > 0 {
+		i -= len(m.FingerprintKey)
+		copy(dAtA[i:], m.FingerprintKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FingerprintKey)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.Migration != nil {
 		size, err := m.Migration.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1302,6 +1334,7 @@ func (m *IndexEntry) ResetVT() {
 			mm.ResetVT()
 		}
 		f5 := m.Commands[:0]
+		f6 := m.FingerprintKey[:0]
 		m.Reset()
 		m.PreviousHeads = f0
 		m.Writes = f1
@@ -1309,6 +1342,7 @@ func (m *IndexEntry) ResetVT() {
 		m.DeletedTenantIds = f3
 		m.InitialSpans = f4
 		m.Commands = f5
+		m.FingerprintKey = f6
 	}
 }
 func (m *IndexEntry) ReturnToVTPool() {
@@ -1403,6 +1437,10 @@ func (m *IndexEntry) SizeVT() (n int) {
 	}
 	if m.MigrationStep != nil {
 		l = m.MigrationStep.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FingerprintKey)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1541,6 +1579,10 @@ func (m *Ownership) SizeVT() (n int) {
 	}
 	if m.Migration != nil {
 		l = m.Migration.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FingerprintKey)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Imports) > 0 {
@@ -2183,6 +2225,40 @@ func (m *IndexEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			if err := m.MigrationStep.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FingerprintKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FingerprintKey = append(m.FingerprintKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.FingerprintKey == nil {
+				m.FingerprintKey = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -3122,6 +3198,40 @@ func (m *Ownership) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FingerprintKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FingerprintKey = append(m.FingerprintKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.FingerprintKey == nil {
+				m.FingerprintKey = []byte{}
+			}
+			iNdEx = postIndex
 		case 113:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Imports", wireType)
@@ -3920,6 +4030,37 @@ func (m *IndexEntry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if err := m.MigrationStep.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FingerprintKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FingerprintKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4853,6 +4994,37 @@ func (m *Ownership) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if err := m.Migration.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FingerprintKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FingerprintKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 113:
 			if wireType != 2 {

@@ -762,6 +762,124 @@ func (x *HoldBodyRequest) GetDurationMs() uint32 {
 	return 0
 }
 
+// Asks another holder of a placement group for the bodies behind fingerprints. From feature level 3 on.
+type MatchFingerprintsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// body.Prefix.Encode.
+	Prefix uint32 `protobuf:"varint,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// A body matches if its fingerprint under any of these is in fingerprints.
+	FingerprintKeys [][]byte `protobuf:"bytes,2,rep,name=fingerprint_keys,json=fingerprintKeys,proto3" json:"fingerprint_keys,omitempty"`
+	// Concatenated, in order.
+	Fingerprints []byte `protobuf:"bytes,3,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// The hash of the references that the caller would answer.
+	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MatchFingerprintsRequest) Reset() {
+	*x = MatchFingerprintsRequest{}
+	mi := &file_internal_cluster_wire_storage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchFingerprintsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchFingerprintsRequest) ProtoMessage() {}
+
+func (x *MatchFingerprintsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_storage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchFingerprintsRequest.ProtoReflect.Descriptor instead.
+func (*MatchFingerprintsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_storage_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MatchFingerprintsRequest) GetPrefix() uint32 {
+	if x != nil {
+		return x.Prefix
+	}
+	return 0
+}
+
+func (x *MatchFingerprintsRequest) GetFingerprintKeys() [][]byte {
+	if x != nil {
+		return x.FingerprintKeys
+	}
+	return nil
+}
+
+func (x *MatchFingerprintsRequest) GetFingerprints() []byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *MatchFingerprintsRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type MatchFingerprintsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's matching bodies, as in ListReferencesResponse. Empty if they have the request's digest.
+	References    []byte `protobuf:"bytes,1,opt,name=references,proto3" json:"references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MatchFingerprintsResponse) Reset() {
+	*x = MatchFingerprintsResponse{}
+	mi := &file_internal_cluster_wire_storage_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MatchFingerprintsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MatchFingerprintsResponse) ProtoMessage() {}
+
+func (x *MatchFingerprintsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_storage_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MatchFingerprintsResponse.ProtoReflect.Descriptor instead.
+func (*MatchFingerprintsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_storage_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MatchFingerprintsResponse) GetReferences() []byte {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
 var File_internal_cluster_wire_storage_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_storage_proto_rawDesc = "" +
@@ -816,7 +934,16 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"\vdownload_id\x18\x02 \x01(\x06R\n" +
 	"downloadId\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
-	"durationMs*\x8d\x01\n" +
+	"durationMs\"\x99\x01\n" +
+	"\x18MatchFingerprintsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12)\n" +
+	"\x10fingerprint_keys\x18\x02 \x03(\fR\x0ffingerprintKeys\x12\"\n" +
+	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\";\n" +
+	"\x19MatchFingerprintsResponse\x12\x1e\n" +
+	"\n" +
+	"references\x18\x01 \x01(\fR\n" +
+	"references*\x8d\x01\n" +
 	"\vStoreStatus\x12\x17\n" +
 	"\x13STORE_STATUS_STORED\x10\x00\x12\x1c\n" +
 	"\x18STORE_STATUS_STALE_EPOCH\x10\x01\x12\x17\n" +
@@ -837,21 +964,23 @@ func file_internal_cluster_wire_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_wire_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_cluster_wire_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_cluster_wire_storage_proto_goTypes = []any{
-	(StoreStatus)(0),            // 0: certkv.StoreStatus
-	(*Receipt)(nil),             // 1: certkv.Receipt
-	(*StoreItem)(nil),           // 2: certkv.StoreItem
-	(*StoreBodiesRequest)(nil),  // 3: certkv.StoreBodiesRequest
-	(*StoreResult)(nil),         // 4: certkv.StoreResult
-	(*StoreBodiesResponse)(nil), // 5: certkv.StoreBodiesResponse
-	(*FetchBodiesRequest)(nil),  // 6: certkv.FetchBodiesRequest
-	(*FetchBodiesResponse)(nil), // 7: certkv.FetchBodiesResponse
-	(*VerifyBodyRequest)(nil),   // 8: certkv.VerifyBodyRequest
-	(*VerifyBodyResponse)(nil),  // 9: certkv.VerifyBodyResponse
-	(*FetchChunksRequest)(nil),  // 10: certkv.FetchChunksRequest
-	(*FetchChunksResponse)(nil), // 11: certkv.FetchChunksResponse
-	(*HoldBodyRequest)(nil),     // 12: certkv.HoldBodyRequest
+	(StoreStatus)(0),                  // 0: certkv.StoreStatus
+	(*Receipt)(nil),                   // 1: certkv.Receipt
+	(*StoreItem)(nil),                 // 2: certkv.StoreItem
+	(*StoreBodiesRequest)(nil),        // 3: certkv.StoreBodiesRequest
+	(*StoreResult)(nil),               // 4: certkv.StoreResult
+	(*StoreBodiesResponse)(nil),       // 5: certkv.StoreBodiesResponse
+	(*FetchBodiesRequest)(nil),        // 6: certkv.FetchBodiesRequest
+	(*FetchBodiesResponse)(nil),       // 7: certkv.FetchBodiesResponse
+	(*VerifyBodyRequest)(nil),         // 8: certkv.VerifyBodyRequest
+	(*VerifyBodyResponse)(nil),        // 9: certkv.VerifyBodyResponse
+	(*FetchChunksRequest)(nil),        // 10: certkv.FetchChunksRequest
+	(*FetchChunksResponse)(nil),       // 11: certkv.FetchChunksResponse
+	(*HoldBodyRequest)(nil),           // 12: certkv.HoldBodyRequest
+	(*MatchFingerprintsRequest)(nil),  // 13: certkv.MatchFingerprintsRequest
+	(*MatchFingerprintsResponse)(nil), // 14: certkv.MatchFingerprintsResponse
 }
 var file_internal_cluster_wire_storage_proto_depIdxs = []int32{
 	2, // 0: certkv.StoreBodiesRequest.items:type_name -> certkv.StoreItem
@@ -875,7 +1004,7 @@ func file_internal_cluster_wire_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_storage_proto_rawDesc), len(file_internal_cluster_wire_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,8 @@ var (
 	VerifyBody  = rpc.NewMethod[VerifyBodyRequest, VerifyBodyResponse](72, "VerifyBody", rpc.LaneData, rpc.FromAny)
 	FetchChunks = rpc.NewMethod[FetchChunksRequest, FetchChunksResponse](73, "FetchChunks", rpc.LaneBulk, rpc.FromGateway)
 	HoldBody    = rpc.NewMethod[HoldBodyRequest, Empty](165, "HoldBody", rpc.LaneData, rpc.FromGateway)
+	// MatchFingerprints reads no disk.
+	MatchFingerprints = rpc.NewMethod[MatchFingerprintsRequest, MatchFingerprintsResponse](253, "MatchFingerprints", rpc.LaneBulk, rpc.FromStorage)
 	// SignEmptyClaim shows which key the node has. The zero receipt.Claim certifies no put.
 	SignEmptyClaim = rpc.NewMethod[Empty, Receipt](78, "SignEmptyClaim", rpc.LaneControl, rpc.FromControl)
 )

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"cmp"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,16 +14,47 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/broadcast"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/control/scheduler"
 )
 
 const (
 	findKeysTimeout  = 6 * time.Second
 	maxMissingBodies = 100_000
-	maxMissingKeys   = 20_000
+	maxKeysPerGroup  = 10_000
 )
 
+// keyScan has the key at which each index group continues its search. Groups that have finished are absent.
+type keyScan map[uint32][]byte
+
+// missingCursor is the position of both searches of listMissing.
+type missingCursor struct {
+	Missing, Unconfirmed keyScan
+	// IsTruncated is set if an earlier page has omitted keys.
+	IsTruncated bool
+}
+
+func (c *call) parseMissingCursor() (cursor missingCursor, err error) {
+	text := c.URL.Query().Get("cursor")
+	if text == "" {
+		cursor = missingCursor{Missing: keyScan{}, Unconfirmed: keyScan{}}
+		for _, groupID := range c.state.Map.ListIndexGroups() {
+			cursor.Missing[groupID], cursor.Unconfirmed[groupID] = nil, nil
+		}
+		return cursor, nil
+	}
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err := cmp.Or(err, json.Unmarshal(data, &cursor)); err != nil {
+		return cursor, root.Refuse(root.ReasonInvalid, "cursor is not the cursor of a previous response: %v", err)
+	}
+	return cursor, nil
+}
+
 func listMissing(c *call) (int, any, error) {
+	cursor, err := c.parseMissingCursor()
+	if err != nil {
+		return 0, nil, err
+	}
 	losses := c.leader.ListLosses(maxMissingBodies * body.StorageIDSize)
 	list := api.MissingList{
 		MissingBodyCount: losses.Missing.Count, UnconfirmedGroupCount: losses.UnconfirmedGroupCount,
@@ -29,25 +62,40 @@ func listMissing(c *call) (int, any, error) {
 	}
 	var areUnconfirmedKeysTruncated bool
 	var searches sync.WaitGroup
-	searches.Go(func() { list.Keys, list.IsTruncated = c.findKeys(losses.Missing) })
-	searches.Go(func() { list.UnconfirmedKeys, areUnconfirmedKeysTruncated = c.findKeys(losses.Unconfirmed) })
+	searches.Go(func() { list.Keys, cursor.Missing, list.IsTruncated = c.findKeys(losses.Missing, cursor.Missing) })
+	searches.Go(func() {
+		list.UnconfirmedKeys, cursor.Unconfirmed, areUnconfirmedKeysTruncated = c.findKeys(losses.Unconfirmed, cursor.Unconfirmed)
+	})
 	searches.Wait()
-	list.IsTruncated = list.IsTruncated || areUnconfirmedKeysTruncated
-	return http.StatusOK, list, nil
+	list.IsTruncated = list.IsTruncated || areUnconfirmedKeysTruncated || cursor.IsTruncated
+	if len(cursor.Missing)+len(cursor.Unconfirmed) > 0 {
+		cursor.IsTruncated = list.IsTruncated
+		var data []byte
+		data, err = json.Marshal(cursor)
+		list.Cursor, list.IsTruncated = base64.RawURLEncoding.EncodeToString(data), true
+	}
+	return http.StatusOK, list, err
 }
 
-// findKeys returns the sorted keys that reference bodies, and whether there may be more.
-func (c *call) findKeys(bodies scheduler.Bodies) (keys []api.MissingKey, isTruncated bool) {
+// findKeys continues scan. It returns the sorted keys that reference bodies, and whether it has omitted any.
+func (c *call) findKeys(bodies scheduler.Bodies, scan keyScan) (keys []api.MissingKey, next keyScan, isTruncated bool) {
 	ids := slices.Collect(slices.Chunk(bodies.StorageIDs, body.StorageIDSize))
-	keys, isTruncated = []api.MissingKey{}, uint64(len(ids)) < bodies.Count
+	keys, next, isTruncated = []api.MissingKey{}, keyScan{}, uint64(len(ids)) < bodies.Count
 	if len(ids) == 0 {
-		return keys, isTruncated
+		return keys, next, isTruncated
 	}
-	groupIDs := c.state.Map.ListIndexGroups()
-	responses, err := broadcast.Call(c.Context(), c.router, groupIDs, wire.FindKeys, findKeysTimeout, func(groupID uint32) *wire.FindKeysRequest {
-		return &wire.FindKeysRequest{GroupId: groupID, StorageIds: ids, Limit: maxMissingKeys}
+	groupIDs := slices.DeleteFunc(c.state.Map.ListIndexGroups(), func(groupID uint32) bool {
+		_, isUnfinished := scan[groupID]
+		return !isUnfinished
 	})
-	for _, response := range responses {
+	responses, err := broadcast.Call(c.Context(), c.router, groupIDs, wire.FindKeys, findKeysTimeout, func(groupID uint32) *wire.FindKeysRequest {
+		return &wire.FindKeysRequest{GroupId: groupID, StorageIds: ids, Limit: maxKeysPerGroup, StartKey: scan[groupID]}
+	})
+	for position, response := range responses {
+		if len(response.GetNextKey()) > 0 {
+			next[groupIDs[position]] = response.NextKey
+		}
+		isTruncated = isTruncated || len(response.GetKeys()) >= maxKeysPerGroup
 		for index, indexKey := range response.GetKeys() {
 			tenantID, key := wire.SplitIndexKey(indexKey)
 			hash := body.Hash(response.StorageIds[index])
@@ -57,10 +105,8 @@ func (c *call) findKeys(bodies scheduler.Bodies) (keys []api.MissingKey, isTrunc
 			keys = append(keys, api.MissingKey{Tenant: formatKeyOwner(tenantID, c.state.Tenants.FindByID(tenantID)), Key: string(key), Hash: hash.String()})
 		}
 	}
-	slices.SortFunc(keys, func(a, b api.MissingKey) int {
-		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Key, b.Key))
-	})
-	return keys[:min(len(keys), maxMissingKeys)], isTruncated || err != nil || len(keys) >= maxMissingKeys
+	keys = api.SortMissingKeys(keys)
+	return keys[:min(len(keys), api.MaxMissingKeys)], next, isTruncated || err != nil || len(keys) >= api.MaxMissingKeys
 }
 
 // formatKeyOwner returns the id of a deleted or purged tenant, because another tenant may have its name.

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -87,9 +86,8 @@ func TestWrongHeadOfLeaderOmitsNoChange(t *testing.T) {
 	follower := h.buildFollower()
 	require.Empty(t, readStoredHead(t, follower, "deleted"))
 	require.NoError(t, follower.ReadSnapshot(func(read *state.Snapshot) error {
-		references, err := read.AppendReferences(nil, body.Prefix{})
-		require.Equal(t, encodeReferences("first"), references)
-		return err
+		require.Equal(t, encodeReferences("first"), h.readReferences(read))
+		return nil
 	}))
 }
 
@@ -237,9 +235,8 @@ func TestFlippedBitInACopyOfAHeadLosesNoWrite(t *testing.T) {
 				continue
 			}
 			require.NoError(t, follower.ReadSnapshot(func(read *state.Snapshot) error {
-				references, err := read.AppendReferences(nil, body.Prefix{})
-				require.True(t, bytes.Contains(references, encodeReferences(value)), "value=%q, bitIndex=%d", value, bitIndex)
-				return err
+				require.True(t, bytes.Contains(h.readReferences(read), encodeReferences(value)), "value=%q, bitIndex=%d", value, bitIndex)
+				return nil
 			}))
 		}
 	}

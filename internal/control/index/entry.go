@@ -93,7 +93,9 @@ func (g *group) proposeCommands(entry *wire.IndexEntry, hasTTL bool, done func(r
 		return
 	}
 	if level := g.service.options.Maps.Get().GetEntryFeatureLevel(); level > g.machine.GetSummary().Ownership.FeatureLevel {
-		entry.FeatureLevel = level
+		if entry.FeatureLevel = level; level >= release.FeatureLevel3 {
+			entry.FingerprintKey = g.service.options.Verifier.DeriveFingerprintKey()
+		}
 	}
 	g.replica.Propose(state.EncodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
 }

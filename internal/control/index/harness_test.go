@@ -178,6 +178,8 @@ func newMemoryStore(t testingT) *consensus.Store {
 // harness is one node that leads two groups. Storage nodes 1 to 4 are members of the only placement
 // group, and 1 and 4 share a domain. Node 5 is no member.
 type harness struct {
+	// bodySizes has every body that a write has named.
+	bodySizes    map[body.StorageID]uint32
 	t            testingT
 	runtime      *manualRuntime
 	maps         *clustermap.Holder
@@ -330,6 +332,10 @@ func (h *harness) newDelete(name string) *wire.Write {
 func (h *harness) getElapsedMs() int64 { return h.runtime.now.UnixMilli() - startTimeMs + 1 }
 
 func (h *harness) newPut(name, value string) *wire.Write {
+	if h.bodySizes == nil {
+		h.bodySizes = map[body.StorageID]uint32{}
+	}
+	h.bodySizes[body.ComputeStorageID([]byte(value))] = uint32(len(value))
 	write, hash := h.newDelete(name), body.Sum([]byte(value))
 	write.Hash, write.Size = hash[:], uint32(len(value))
 	return h.signWrite(write, h.maps.Get().Epoch, 1, 2)
@@ -425,7 +431,45 @@ func (h *harness) listNames(start string, limit uint32) (names []string) {
 }
 
 func (h *harness) listReferences(groupID uint32) *wire.ListReferencesResponse {
-	return call(h, h.service.ListReferences, &wire.ListReferencesRequest{GroupId: groupID, Prefixes: []uint32{body.Prefix{}.Encode()}})
+	request := &wire.ListReferencesRequest{GroupId: groupID, Prefixes: []uint32{body.Prefix{}.Encode()}}
+	return h.expandFingerprints(call(h, h.service.ListReferences, request))
+}
+
+func (h *harness) getFingerprintKey() *body.FingerprintKey {
+	return new(body.FingerprintKey(h.service.options.Verifier.DeriveFingerprintKey()))
+}
+
+// expandFingerprints merges the bodies behind each list of fingerprints into its references, as a storage node does.
+func (h *harness) expandFingerprints(response *wire.ListReferencesResponse) *wire.ListReferencesResponse {
+	for index, fingerprints := range response.Fingerprints {
+		response.References[index] = h.mergeFingerprints(response.References[index], fingerprints, body.FingerprintKey(response.FingerprintKey))
+	}
+	return response
+}
+
+func (h *harness) mergeFingerprints(references, fingerprints []byte, key body.FingerprintKey) []byte {
+	known := map[body.Fingerprint][]byte{}
+	for id, size := range h.bodySizes {
+		known[key.ComputeFingerprint(id)] = binary.BigEndian.AppendUint32(id[:], size)
+	}
+	merged := slices.Collect(slices.Chunk(references, state.ReferenceSize))
+	var previous []byte
+	for fingerprint := range slices.Chunk(fingerprints, body.FingerprintSize) {
+		require.Positive(h.t, slices.Compare(fingerprint, previous), "fingerprints must be distinct and in order")
+		require.NotNil(h.t, known[body.Fingerprint(fingerprint)], "fingerprint %x", fingerprint)
+		merged, previous = append(merged, known[body.Fingerprint(fingerprint)]), fingerprint
+	}
+	slices.SortFunc(merged, slices.Compare)
+	return slices.Concat(slices.CompactFunc(merged, slices.Equal)...)
+}
+
+// readReferences is listReferences for one snapshot.
+func (h *harness) readReferences(read *state.Snapshot) []byte {
+	references, err := read.AppendReferences(nil, body.Prefix{})
+	require.NoError(h.t, err)
+	fingerprints, err := read.AppendFingerprints(nil, body.Prefix{}, nil)
+	require.NoError(h.t, err)
+	return h.mergeFingerprints(references, fingerprints, read.GetFingerprintKey())
 }
 
 // encodeReferences returns the reference list for the given distinct values.

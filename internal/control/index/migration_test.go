@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	stepKeyCount      = defaultMigratedKeysPerSecond / migrationStepsPerSecond
+	stepKeyCount      = minMigratedKeysPerSecond / migrationStepsPerSecond
 	migrationInterval = time.Second / migrationStepsPerSecond
 	migratedKeyCount  = 5*stepKeyCount + 7
 )
@@ -76,6 +76,15 @@ func TestIdleGroupMigratesInPacedStepsAcrossRestarts(t *testing.T) {
 		require.Equal(t, references, h.listReferences(firstGroup).References)
 	}
 	checkDerivedState(t, h.replicas[firstGroup])
+}
+
+func TestLargeGroupMigratesFaster(t *testing.T) {
+	migrator := &migrator{group: newHarness(t).service.getGroup(firstGroup)}
+	for keyCount, expected := range map[uint64]int{1_000_000: 50, 72_000_000: 250, 1_000_000_000: 500} {
+		count, interval := migrator.computePace(keyCount)
+		require.Equal(t, expected, count)
+		require.Equal(t, migrationInterval, interval)
+	}
 }
 
 func TestMigrationFollowsTheBackgroundBudget(t *testing.T) {

@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	defaultMigratedKeysPerSecond = 2_000
+	// Within these limits, the rate is the one that converts a group in targetMigrationTime.
+	minMigratedKeysPerSecond = 2_000
+	maxMigratedKeysPerSecond = 20_000
+	targetMigrationTime      = 2 * time.Hour
 	// Each replica reads a step's heads while it applies it, so the steps are small and frequent.
 	migrationStepsPerSecond = 40
 )
@@ -21,20 +24,23 @@ const (
 // migrator is a leader's task that converts the heads from before feature level 3, with one log entry in flight.
 // The maintainer schedules it, which also repeats a failed step.
 type migrator struct {
-	group        *group
-	task         consensus.Task
-	isInFlight   atomic.Bool
-	stepKeyCount int
-	// interval starts when a step has been applied. The node's budget lengthens it under load.
-	interval time.Duration
+	group      *group
+	task       consensus.Task
+	isInFlight atomic.Bool
 }
 
 func newMigrator(g *group) *migrator {
-	keysPerSecond := cmp.Or(g.service.options.MigratedKeysPerSecond, defaultMigratedKeysPerSecond)
-	m := &migrator{group: g, stepKeyCount: max(1, keysPerSecond/migrationStepsPerSecond)}
-	m.interval = time.Duration(m.stepKeyCount) * time.Second / time.Duration(keysPerSecond)
+	m := &migrator{group: g}
 	m.task = g.service.options.Runtime.NewTask("index migration", m.proposeStep)
 	return m
+}
+
+// computePace returns the interval from the apply of one step to the next. The node's budget lengthens it under load.
+func (m *migrator) computePace(groupKeyCount uint64) (stepKeyCount int, interval time.Duration) {
+	targetRate := int(min(groupKeyCount/uint64(targetMigrationTime.Seconds()), maxMigratedKeysPerSecond))
+	keysPerSecond := cmp.Or(m.group.service.options.MigratedKeysPerSecond, max(targetRate, minMigratedKeysPerSecond))
+	stepKeyCount = max(1, keysPerSecond/migrationStepsPerSecond)
+	return stepKeyCount, time.Duration(stepKeyCount) * time.Second / time.Duration(keysPerSecond)
 }
 
 // isLevelPending reports that the next log entry starts the migration. An idle group would otherwise have none.
@@ -54,7 +60,8 @@ func (m *migrator) estimateRemainingKeys(summary *state.Summary) uint64 {
 func (m *migrator) scheduleStep() {
 	if summary := m.group.machine.GetSummary(); summary.CanMigrate() || m.isLevelPending(&summary) {
 		options := &m.group.service.options
-		m.task.Schedule(m.interval + options.Budget.ComputePause(budget.Normal, m.interval, options.Runtime.Now()))
+		_, interval := m.computePace(summary.KeyCount)
+		m.task.Schedule(interval + options.Budget.ComputePause(budget.Normal, interval, options.Runtime.Now()))
 	}
 }
 
@@ -66,7 +73,8 @@ func (m *migrator) proposeStep() {
 	err := m.group.machine.ReadSnapshot(func(read *state.Snapshot) (err error) {
 		if read.CanMigrate() {
 			entry = &wire.IndexEntry{}
-			entry.MigrationStep, err = read.PlanMigrationStep(m.stepKeyCount)
+			stepKeyCount, _ := m.computePace(read.KeyCount)
+			entry.MigrationStep, err = read.PlanMigrationStep(stepKeyCount)
 		} else if m.isLevelPending(&read.Summary) {
 			entry = &wire.IndexEntry{}
 		}

@@ -246,7 +246,14 @@ func checkDerivedState(t require.TestingT, replica *testReplica) {
 			require.Equal(t, current.HasFeatureLevel(release.FeatureLevel3), isCompact, "key %q", key)
 		}
 		require.True(t, current.Owns(key) || !state.IsSettled(current.Ownership.Move) && keyspan.Contains(current.Ownership.Move.Span, key))
-		expected[string(store.AppendReferenceKey(nil, head.GetBodyRef().StorageID, key))] = string(binary.BigEndian.AppendUint32(nil, head.Size))
+		if id := head.GetBodyRef().StorageID; store.IsCompactHead([]byte(encoded)) && head.Size < store.MinFullReferenceSize {
+			expiry, err := (&wire.Head{ExpiresAtMs: head.ExpiresAtMs, ElapsedExpiryMs: head.ElapsedExpiryMs, EarliestExpiryMs: head.EarliestExpiryMs, OutageCount: head.OutageCount}).MarshalVT()
+			require.NoError(t, err)
+			reference := store.AppendCompactReferenceKey(nil, new(current.GetFingerprintKey()), id, key)
+			expected[string(reference)] = string(binary.AppendUvarint(nil, uint64(head.Size))) + string(expiry)
+		} else {
+			expected[string(store.AppendReferenceKey(nil, id, key))] = string(binary.BigEndian.AppendUint32(nil, head.Size))
+		}
 		if head.ExpiresAtMs != 0 {
 			expected[string(store.AppendExpiryKey(nil, store.ExpiryPrefix, head.ExpiresAtMs, key))] = ""
 		}
@@ -255,7 +262,7 @@ func checkDerivedState(t require.TestingT, replica *testReplica) {
 		}
 		total = state.Usage{KeyCount: total.KeyCount + 1, ValueBytes: total.ValueBytes + uint64(head.Size), AttributeBytes: total.AttributeBytes + uint64(head.AttributeBytes)}
 	}
-	require.Equal(t, expected, dumpRecords(t, replica.store, store.ReferencePrefix, store.ExpiryPrefix, store.ElapsedExpiryPrefix))
+	require.Equal(t, expected, dumpRecords(t, replica.store, store.ReferencePrefix, store.CompactReferencePrefix, store.ExpiryPrefix, store.ElapsedExpiryPrefix))
 	require.Equal(t, total, replica.machine.Tenants.GetUsage(testTenant))
 	require.Equal(t, total, replica.machine.Tenants.GetTotalUsage())
 }
@@ -274,7 +281,7 @@ func checkFollower(t *rapid.T, leader *testReplica) {
 	}
 	prefixes := []byte{
 		store.OwnershipPrefix, store.JournalPrefix, store.HeadPrefix, store.ReferencePrefix, store.ExpiryPrefix, store.ResultPrefix, store.ChangePrefix,
-		store.AcceptedClockPrefix, store.ElapsedExpiryPrefix,
+		store.AcceptedClockPrefix, store.ElapsedExpiryPrefix, store.HintPrefix, store.CompactReferencePrefix,
 	}
 	require.Equal(t, dumpRecords(t, leader.store, prefixes...), dumpRecords(t, database, prefixes...))
 	require.True(t, maps.Equal(leader.machine.Tenants.Rows, follower.Tenants.Rows))

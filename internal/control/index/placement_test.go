@@ -30,6 +30,7 @@ func (h *harness) newChosenPut(groupID uint32, write *wire.Write, prefix uint16,
 
 func (h *harness) putChosen(groupID uint32, write *wire.Write, prefix uint16) wire.WriteStatus {
 	id := body.Hash(write.Hash).GetStorageID(body.ChoosePlacement(prefix))
+	h.bodySizes[id] = write.Size
 	return call(h, h.service.Execute, h.newChosenPut(groupID, write, prefix, id)).Results[0].Status
 }
 
@@ -92,7 +93,7 @@ func TestSearchByHashFindsChosenPlacementsOfOnlyItsTenant(t *testing.T) {
 	}
 	// Even a hint whose fingerprint collides gives another tenant no answer.
 	foreignKey, hash := wire.AppendIndexKey(nil, testTenant+1, []byte("a")), body.Sum([]byte("value"))
-	collision := store.AppendHintKey(nil, foreignKey, store.HeadSummary{Hash: hash[:], Placement: body.ChoosePlacement(9)})
+	collision := store.AppendHintKey(nil, h.getFingerprintKey(), foreignKey, store.HeadSummary{Hash: hash[:], Placement: body.ChoosePlacement(9)})
 	require.NoError(t, h.replicas[firstGroup].store.DB.Set(collision, nil, pebble.NoSync))
 	for _, name := range []string{"a", "b", "c", "d"} {
 		require.Equal(t, getChosenID("value", prefixes[name]), h.findHash(firstGroup, testTenant, "value").GetBodyRef().StorageID)
@@ -144,9 +145,11 @@ func TestAuditFindsWrongHintsAndARebuildCorrectsThem(t *testing.T) {
 	}
 	head := store.HeadSummary{Hash: hash[:], Placement: body.ChoosePlacement(1)}
 	for _, damage := range []func() error{
-		func() error { return database.Delete(store.AppendHintKey(nil, makeKey("key"), head), pebble.NoSync) },
 		func() error {
-			return database.Set(store.AppendHintKey(nil, makeKey("absent"), head), nil, pebble.NoSync)
+			return database.Delete(store.AppendHintKey(nil, h.getFingerprintKey(), makeKey("key"), head), pebble.NoSync)
+		},
+		func() error {
+			return database.Set(store.AppendHintKey(nil, h.getFingerprintKey(), makeKey("absent"), head), nil, pebble.NoSync)
 		},
 	} {
 		require.True(t, isConsistent())

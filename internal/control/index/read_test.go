@@ -203,7 +203,7 @@ func TestReferencesAreDistinctAndSplitByPrefix(t *testing.T) {
 	}
 	h.replicas[firstGroup].status.IsServingLeader = false
 	request := &wire.ListReferencesRequest{GroupId: firstGroup, Prefixes: []uint32{7, 4, 5, 6}}
-	response := call(h, h.service.ListReferences, request)
+	response := h.expandFingerprints(call(h, h.service.ListReferences, request))
 	require.Equal(t, 1, h.replicas[firstGroup].barrierCount)
 	for index, prefix := range request.Prefixes {
 		require.Equal(t, encodeReferences(valuesByPrefix[prefix]...), response.References[index])

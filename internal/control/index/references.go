@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -18,32 +19,47 @@ func (s *Service) ListReferences(request *wire.ListReferencesRequest, reply func
 		if err != nil {
 			return nil, err
 		}
-		var spare []byte
-		list := func(index int) (referenceScan, error) { return s.listPrefix(request, read, prefixes[index], &spare) }
-		if request.RecentFloor != 0 {
-			lists, isComplete := read.ListRecentReferences(prefixes, request.RecentFloor)
-			response.LacksRecentCommits = !isComplete
-			list = func(index int) (referenceScan, error) {
-				return referenceScan{references: lists[index], fencedFloor: request.FencedFloor}, nil
-			}
+		listPrefix, err := s.prepareLists(request, read, prefixes, response)
+		if err != nil {
+			return nil, err
 		}
-		byteCount := 0
-		for index := range prefixes {
-			listed, err := list(index)
+		for index, byteCount := 0, 0; index < len(prefixes) && byteCount < state.MaxReferenceBytes; index++ {
+			listed, err := listPrefix(index)
 			if err != nil {
 				return nil, err
 			}
-			references := listed.references
+			references, fingerprints := listed.references, listed.fingerprints
 			response.References = append(response.References, references)
-			response.FencedFloor = min(response.FencedFloor, listed.fencedFloor)
-			byteCount += len(references)
-			if byteCount >= state.MaxReferenceBytes {
-				break
+			if response.FingerprintKey != nil {
+				response.Fingerprints = append(response.Fingerprints, fingerprints)
 			}
+			response.FencedFloor = min(response.FencedFloor, listed.fencedFloor)
+			byteCount += len(references) + len(fingerprints)
+			s.metrics.listedReferences.Add(listed.countReferences())
 		}
-		s.metrics.listedReferences.Add(float64(byteCount / state.ReferenceSize))
 		return response, s.checkIndependence(request.GroupId)
 	})
+}
+
+// prepareLists sets the fields of response that describe all lists, and returns a function that lists one of prefixes.
+func (s *Service) prepareLists(request *wire.ListReferencesRequest, read *state.Snapshot, prefixes []body.Prefix, response *wire.ListReferencesResponse,
+) (listPrefix func(index int) (referenceScan, error), err error) {
+	if request.RecentFloor != 0 {
+		lists, isComplete := read.ListRecentReferences(prefixes, request.RecentFloor)
+		response.LacksRecentCommits = !isComplete
+		return func(index int) (referenceScan, error) {
+			return referenceScan{references: lists[index], fencedFloor: request.FencedFloor}, nil
+		}, nil
+	}
+	scanner := &prefixScanner{service: s, request: request, read: read}
+	if read.HasFeatureLevel(release.FeatureLevel3) {
+		key := read.GetFingerprintKey()
+		response.FingerprintKey = key[:]
+	}
+	if request.OmitsUnownedKeys && response.FingerprintKey != nil {
+		scanner.omitted, err = read.ListUnownedReferences()
+	}
+	return func(index int) (referenceScan, error) { return scanner.listPrefix(prefixes[index]) }, err
 }
 
 func decodePrefixes(request *wire.ListReferencesRequest) (prefixes []body.Prefix, err error) {
@@ -51,6 +67,9 @@ func decodePrefixes(request *wire.ListReferencesRequest) (prefixes []body.Prefix
 		prefix, err := body.DecodePrefix(encoded)
 		if err != nil {
 			return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+		}
+		if prefix.Length > body.FingerprintPrefixLength {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "prefix %s has over %d bits", prefix, body.FingerprintPrefixLength)
 		}
 		if request.RecentFloor != 0 && len(prefixes) > 0 && (prefix.Length != prefixes[0].Length || slices.Contains(prefixes, prefix)) {
 			return nil, rpc.Errorf(rpc.CodeInvalid, "prefix %s of a recent list is repeated, or has another length than %s", prefix, prefixes[0])
@@ -60,45 +79,60 @@ func decodePrefixes(request *wire.ListReferencesRequest) (prefixes []body.Prefix
 	return prefixes, nil
 }
 
-// listPrefix appends the result of a new scan to spare, the unused part of the buffer of the request's scans.
-func (s *Service) listPrefix(request *wire.ListReferencesRequest, read *state.Snapshot, prefix body.Prefix, spare *[]byte) (referenceScan, error) {
-	scan := func() (referenceScan, error) {
-		if *spare == nil {
-			*spare = make([]byte, 0, state.EstimateReplyBytes(read.KeyCount, prefix, len(request.Prefixes)))
-		}
-		references, err := read.AppendReferences(*spare, prefix)
-		if err != nil {
-			return referenceScan{}, err
-		}
-		*spare = references[len(references):]
-		s.metrics.scannedReferences.Add(float64(len(references) / state.ReferenceSize))
-		return referenceScan{references, request.FencedFloor, read.GetOwnedSpans()}, s.checkIndependence(request.GroupId)
-	}
-	if request.MinSharedFloor == 0 || read.EpochFloor < request.FencedFloor {
+// prefixScanner reads the lists of one request.
+type prefixScanner struct {
+	service *Service
+	request *wire.ListReferencesRequest
+	read    *state.Snapshot
+	omitted state.OmittedReferences
+	// spare is the unused part of the buffer of the request's scans.
+	spare []byte
+}
+
+func (p *prefixScanner) listPrefix(prefix body.Prefix) (referenceScan, error) {
+	request, scan := p.request, func() (referenceScan, error) { return p.scanPrefix(prefix) }
+	if request.MinSharedFloor == 0 || p.read.EpochFloor < request.FencedFloor || request.OmitsUnownedKeys {
 		return scan()
 	}
-	return s.sharedLists.getOrScan(sharedListKey{request.GroupId, prefix}, request.MinSharedFloor, read.GetOwnedSpans(), scan)
+	key := sharedListKey{request.GroupId, prefix, p.read.GetFingerprintKey()}
+	return p.service.sharedLists.getOrScan(key, request.MinSharedFloor, p.read.GetOwnedSpans(), scan)
+}
+
+func (p *prefixScanner) scanPrefix(prefix body.Prefix) (result referenceScan, err error) {
+	read, itemSize := p.read, uint64(state.ReferenceSize)
+	hasFingerprints := read.HasFeatureLevel(release.FeatureLevel3)
+	if hasFingerprints && read.Ownership.Migration == nil {
+		itemSize = body.FingerprintSize
+	}
+	if p.spare == nil {
+		p.spare = make([]byte, 0, state.EstimateReplyBytes(read.KeyCount, prefix, len(p.request.Prefixes), itemSize))
+	}
+	result = referenceScan{fencedFloor: p.request.FencedFloor, ownedSpans: read.GetOwnedSpans()}
+	result.references, err = read.AppendReferences(p.spare, prefix)
+	p.spare = result.references[len(result.references):]
+	if hasFingerprints && err == nil {
+		result.fingerprints, err = read.AppendFingerprints(p.spare, prefix, p.omitted)
+		p.spare = result.fingerprints[len(result.fingerprints):]
+	}
+	p.service.metrics.scannedReferences.Add(result.countReferences())
+	return result, cmp.Or(err, p.service.checkIndependence(p.request.GroupId))
 }
 
 // FindKeys serves wire.FindKeys, on any replica. A limit of 0 selects the largest limit.
 func (s *Service) FindKeys(request *wire.FindKeysRequest, reply func(*wire.FindKeysResponse, error)) {
-	limit := int(request.Limit)
-	if limit == 0 || limit > state.MaxFoundKeyCount {
-		limit = state.MaxFoundKeyCount
+	search := state.KeySearch{
+		StartKey: request.StartKey, MaxScanCount: state.MaxFindScanCount,
+		Limit: int(min(cmp.Or(request.Limit, state.MaxFoundKeyCount), state.MaxFoundKeyCount)),
 	}
-	serveScan(s, request.GroupId, reply, func(read *state.Snapshot) (*wire.FindKeysResponse, error) {
-		response := &wire.FindKeysResponse{}
-		for _, encoded := range request.StorageIds {
-			id, err := body.StorageIDFromBytes(encoded)
-			if err != nil {
-				return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
-			}
-			if err := read.FindKeys(id, limit, response); err != nil {
-				return nil, err
-			}
+	for _, encoded := range request.StorageIds {
+		id, err := body.StorageIDFromBytes(encoded)
+		if err != nil {
+			reply(nil, rpc.Errorf(rpc.CodeInvalid, "%v", err))
+			return
 		}
-		return response, nil
-	})
+		search.IDs = append(search.IDs, id)
+	}
+	serveScan(s, request.GroupId, reply, func(read *state.Snapshot) (*wire.FindKeysResponse, error) { return read.FindKeys(search) })
 }
 
 // serveScan answers on any replica, after a read barrier, with the throttled workers.

@@ -63,7 +63,7 @@ type Options struct {
 	CacheBytes int64
 	// CoreCount sizes the worker pools. The default is GOMAXPROCS.
 	CoreCount int
-	// MigratedKeysPerSecond limits each group's migration. The default is 2,000.
+	// MigratedKeysPerSecond limits each group's migration. The default is 2,000 to 20,000, by the group's size.
 	MigratedKeysPerSecond int
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/index/state"
 )
 
 const (
@@ -22,14 +23,20 @@ const (
 type sharedListKey struct {
 	groupID uint32
 	prefix  body.Prefix
+	// fingerprintKey changes with feature level 3, and may with a salvage.
+	fingerprintKey body.FingerprintKey
 }
 
 // referenceScan is the result of one scan.
 type referenceScan struct {
-	references []byte
+	references, fingerprints []byte
 	// fencedFloor was the floor of every index group before the scan's read barrier started.
 	fencedFloor uint64
 	ownedSpans  []*wire.Span
+}
+
+func (s *referenceScan) countReferences() float64 {
+	return float64(len(s.references)/state.ReferenceSize + len(s.fingerprints)/body.FingerprintSize)
 }
 
 type sharedList struct {
@@ -72,9 +79,10 @@ func (s *sharedLists) getOrScan(key sharedListKey, minFloor uint64, ownedSpans [
 	}
 	result, err := scan()
 	if err == nil {
-		result.references = bytes.Clone(result.references) // They are a part of the buffer of a whole request.
+		// They are a part of the buffer of a whole request.
+		result.references, result.fingerprints = bytes.Clone(result.references), bytes.Clone(result.fingerprints)
 		list.scan = result
-		s.recordSize(key, list, len(result.references))
+		s.recordSize(key, list, len(result.references)+len(result.fingerprints))
 	}
 	return result, err
 }

@@ -76,6 +76,8 @@ func getForwardedInput(method, path string) *httpio.Input {
 	switch {
 	case path == "/v1/admin/usage":
 		input.Parameters = []string{"cursor", "limit"}
+	case path == "/v1/admin/missing":
+		input.Parameters = []string{"cursor"}
 	case method == http.MethodDelete && strings.HasPrefix(path, "/v1/admin/nodes/"):
 		input.Parameters = []string{"force", "node_id", "cluster_id"}
 		input.Choices = map[string][]string{"force": httpio.Booleans}

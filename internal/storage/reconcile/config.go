@@ -23,6 +23,7 @@ import (
 type Store interface {
 	// Has reports whether the node has an fsynced copy.
 	Has(id body.StorageID) bool
+	Size(id body.StorageID) (size int, isFound bool)
 	// List returns the ids with the prefix in ascending order.
 	List(prefix body.Prefix) []body.StorageID
 	// PutForRepair returns nil only when every body is fsynced.
@@ -49,6 +50,8 @@ type ReferenceLister interface {
 type BodySource interface {
 	// FetchBodies returns a node's response and its unverified attachment. timeout does not end a response that is arriving.
 	FetchBodies(ctx context.Context, nodeID uint32, request *wire.FetchBodiesRequest, timeout time.Duration) (*wire.FetchBodiesResponse, []byte, error)
+	// MatchFingerprints returns the result of that method of the node's Reconciler.
+	MatchFingerprints(ctx context.Context, nodeID uint32, request *wire.MatchFingerprintsRequest, timeout time.Duration) (*wire.MatchFingerprintsResponse, error)
 }
 
 // Runtime supplies time and parallelism.

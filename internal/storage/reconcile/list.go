@@ -30,23 +30,33 @@ const (
 	maxRelistCount = 2
 )
 
-// listQuery has the floors of a wire.ListReferencesRequest.
-type listQuery struct{ epochFloor, minSharedFloor, recentFloor uint64 }
+// listQuery has the options of a wire.ListReferencesRequest.
+type listQuery struct {
+	epochFloor, minSharedFloor, recentFloor uint64
+	omitsUnownedKeys                        bool
+}
 
 // referenceList holds the references of one placement group.
 type referenceList struct {
-	pass       *pass
-	references []reference // sorted and distinct
+	pass         *pass
+	references   []reference    // sorted and distinct
+	fingerprints fingerprintSet // of the bodies that references need not name
 	// fencedSnapshots are the snapshots that had applied the pass's floor. A snapshot with a
 	// lower floor contributes references, but may lack a put that is not pinned either.
 	fencedSnapshots []ReplicaResponse
 	isComplete      bool
 }
 
+// hasBody reports whether a head may need the body.
+func (l *referenceList) hasBody(id body.StorageID) bool {
+	_, isListed := slices.BinarySearchFunc(l.references, reference{id: id}, compareReferences)
+	return isListed || l.fingerprints.matchID(id, nil)
+}
+
 // groupAnswer is what one snapshot says about one prefix.
 type groupAnswer struct {
-	encodedReferences []byte
-	snapshot          ReplicaResponse
+	encodedReferences, encodedFingerprints []byte
+	snapshot                               ReplicaResponse
 }
 
 func getListTimeout(passes []*pass) time.Duration {
@@ -98,7 +108,7 @@ func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, query l
 // confirmLists merges a second list, from replicas outside answered, into each complete one of lists, and returns
 // the references that each has gained. A list stays complete only if the second one is complete by itself.
 // One damaged replica contributes to at most one of the two, so the union lacks no reference.
-func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []referenceList, query listQuery, answered replicaSet) [][]reference {
+func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []referenceList, query listQuery, answered replicaSet) []referenceList {
 	var indexes []int
 	var completePasses []*pass
 	for index, list := range lists {
@@ -107,10 +117,12 @@ func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []r
 		}
 	}
 	secondLists, _ := r.listReferences(ctx, completePasses, query, answered)
-	gained := make([][]reference, len(lists))
+	gained := make([]referenceList, len(lists))
 	for position, index := range indexes {
 		list, second := &lists[index], secondLists[position]
-		list.references, gained[index] = mergeReferences(list.references, second.references)
+		list.references, gained[index].references = mergeReferences(list.references, second.references)
+		gained[index].fingerprints.values = list.fingerprints.merge(second.fingerprints)
+		gained[index].fingerprints.keys = list.fingerprints.keys
 		list.isComplete = second.isComplete && !hasCommonSource(list.fencedSnapshots, second.fencedSnapshots)
 	}
 	return gained
@@ -140,6 +152,7 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 			answer := groupAnswers[index]
 			selector.recordAnswer(groupIDs[groupIndex], answer.snapshot.NodeID)
 			list.references = appendReferences(list.references, answer.encodedReferences)
+			list.fingerprints.addList(answer.snapshot.FingerprintKey, answer.encodedFingerprints)
 			list.pass.recordAnswer(answer.snapshot.ListReferencesResponse, query)
 			if answer.snapshot.EpochFloor >= query.epochFloor {
 				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot)
@@ -147,7 +160,9 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 		}
 		list.references = body.SortByID(list.references, prefixes[index].Length, func(item *reference) *body.StorageID { return &item.id }, work.CountStep)
 		list.references = slices.CompactFunc(list.references, func(a, b reference) bool { return a.id == b.id })
-		r.Counters.ListedReferences.Add(int64(len(list.references)))
+		list.fingerprints.sortValues()
+		work.Pause()
+		r.Counters.ListedReferences.Add(int64(len(list.references) + len(list.fingerprints.values)))
 	}
 	markCompleteLists(lists)
 	return haveAllAnswered
@@ -191,6 +206,7 @@ func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []u
 	for len(prefixes) > 0 && len(nodeIDs) > 0 && r.groups.tryStartCall(groupID, r.config.Runtime.Now(), timeout) {
 		request := &wire.ListReferencesRequest{
 			GroupId: groupID, FencedFloor: query.epochFloor, MinSharedFloor: query.minSharedFloor, RecentFloor: query.recentFloor,
+			OmitsUnownedKeys: query.omitsUnownedKeys,
 		}
 		for _, prefix := range prefixes {
 			request.Prefixes = append(request.Prefixes, prefix.Encode())
@@ -207,8 +223,12 @@ func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []u
 			r.config.Logger.Debug("cannot list references", "group_id", groupID, "error", err)
 			break
 		}
-		for _, encoded := range response.References {
-			answers = append(answers, groupAnswer{encoded, response})
+		for index, encoded := range response.References {
+			answer := groupAnswer{encodedReferences: encoded, snapshot: response}
+			if len(response.Fingerprints) > 0 {
+				answer.encodedFingerprints = response.Fingerprints[index]
+			}
+			answers = append(answers, answer)
 		}
 		prefixes = prefixes[len(response.References):]
 		position := slices.Index(nodeIDs, response.NodeID)
@@ -236,10 +256,17 @@ func validateReferences(response *wire.ListReferencesResponse, prefixes []body.P
 		return fmt.Errorf("response has %d reference lists, expected 1 to %d", count, len(prefixes))
 	}
 	for index, list := range response.References {
-		for encoded := range slices.Chunk(list, encodedReferenceSize) {
-			if len(encoded) != encodedReferenceSize || !prefixes[index].Contains(body.StorageID(encoded)) {
-				return fmt.Errorf("reference %x is truncated or outside prefix %s", encoded, prefixes[index])
-			}
+		if err := validateList(list, prefixes[index]); err != nil {
+			return err
+		}
+	}
+	return validateFingerprints(response, prefixes)
+}
+
+func validateList(list []byte, prefix body.Prefix) error {
+	for encoded := range slices.Chunk(list, encodedReferenceSize) {
+		if len(encoded) != encodedReferenceSize || !prefix.Contains(body.StorageID(encoded)) {
+			return fmt.Errorf("reference %x is truncated or outside prefix %s", encoded, prefix)
 		}
 	}
 	return nil

@@ -27,9 +27,16 @@ type pass struct {
 	epochFloor uint64
 	// listedFloor is the highest floor of a snapshot that answered.
 	listedFloor uint64
-	// isComplete: two lists were complete, and each listed body is fsynced here, in missing, or no longer referenced.
+	// isComplete: two lists were complete, and each listed body is fsynced here, in missing or unresolved, or no longer referenced.
 	isComplete bool
 	missing    []reference
+	// unresolved has the fingerprints whose bodies the pass has yet to identify. listedCount is that of the first list.
+	unresolved  fingerprintSet
+	listedCount int
+	// firstSnapshots are the fenced snapshots of the first list.
+	firstSnapshots []ReplicaResponse
+	// isUncompared: a previous member that is up has not answered, and may hold a body with a stored one's fingerprint.
+	isUncompared bool
 	// answeredSources were asked for all of missing, and supplied none of it.
 	answeredSources []uint32
 	// recentFloor is that of the order when the pass started. If it is not 0, isComplete covers only the puts since then.
@@ -38,10 +45,17 @@ type pass struct {
 	needsFullPass bool
 }
 
+func (p *pass) countMissing() int { return len(p.missing) + len(p.unresolved.values) }
+
 func (p *pass) buildReport() *wire.ReconcileReport {
+	var opaque []reference
+	for _, fingerprint := range p.unresolved.values[:min(len(p.unresolved.values), maxReportedIDs)] {
+		opaque = append(opaque, reference{id: fingerprint.GetOpaqueID()})
+	}
+	named, _ := mergeReferences(p.missing, opaque)
 	return &wire.ReconcileReport{
 		Prefix: p.order.prefix.Encode(), EpochFloor: p.epochFloor, IsComplete: p.isComplete,
-		MissingCount: uint32(len(p.missing)), MissingStorageIds: concatenateIDs(p.missing[:min(len(p.missing), maxReportedIDs)]),
+		MissingCount: uint32(p.countMissing()), MissingStorageIds: concatenateIDs(named[:min(len(named), maxReportedIDs)]),
 		AnsweredNodeIds: p.answeredSources, RecentFloor: p.recentFloor,
 	}
 }
@@ -56,36 +70,38 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 	lists, answered := r.listReferences(ctx, passes, query, nil)
 	failedGroupID := answered.findAbsentGroup(r.config.GetMap())
 	for index, current := range passes {
-		current.failedGroupID = failedGroupID
-		current.missing = r.selectMissing(current, lists[index].references)
-		weight += int64(len(lists[index].references))*referenceWeight + sumSizes(current.missing)
+		current.failedGroupID, current.listedCount = failedGroupID, len(lists[index].references)+len(lists[index].fingerprints.values)
+		current.firstSnapshots = lists[index].fencedSnapshots
+		r.addNeededBodies(current, &lists[index])
 	}
 	// The first list suffices for pulls, so repair does not wait for the second. That is read while it can be shared.
 	var err error
-	var gainedLists [][]reference
+	var gainedLists []referenceList
+	silent := &silentPeers{}
 	r.config.Runtime.RunAll(2, 2, func(taskIndex int) {
 		if taskIndex == 0 {
+			r.resolveFingerprints(ctx, passes, healthySources, silent)
+			weight = computeWeight(passes)
 			_, err = r.pullMissing(ctx, passes, healthySources)
 		} else {
 			gainedLists = r.confirmLists(ctx, passes, lists, query, answered)
 		}
 	})
 	var extended []*pass
-	for index, gained := range gainedLists {
-		current := passes[index]
-		current.isComplete = lists[index].isComplete
-		if absent := r.selectMissing(current, gained); len(absent) > 0 {
-			current.missing, _ = mergeReferences(current.missing, absent)
+	for index, current := range passes {
+		if r.addNeededBodies(current, &gainedLists[index]) {
 			extended = append(extended, current)
 		}
 	}
+	r.resolveFingerprints(ctx, extended, healthySources, silent)
 	if err == nil {
 		_, err = r.pullMissing(ctx, extended, healthySources)
 	}
 	// Deletion goes on after a failed pull, because it makes room on a full disk.
 	for index, current := range passes {
+		current.isComplete = lists[index].isComplete && !current.isUncompared
 		if lists[index].isComplete && ctx.Err() == nil {
-			if !r.deleteUnlisted(current.order.prefix, lists[index].references, current.epochFloor) {
+			if !r.deleteUnlisted(current.order.prefix, &lists[index], current.epochFloor) {
 				current.isComplete = false
 			}
 		}
@@ -101,23 +117,33 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 	if err != nil && ctx.Err() == nil {
 		r.config.Logger.Warn("cannot store pulled bodies", "error", err)
 		for _, current := range unfinished {
-			current.isComplete, current.missing = false, nil // other nodes may well have them
+			current.isComplete, current.missing, current.unresolved.values = false, nil, nil // other nodes may well have them
 		}
+	}
+	return weight
+}
+
+func computeWeight(passes []*pass) (weight int64) {
+	for _, current := range passes {
+		weight += int64(current.listedCount)*referenceWeight + sumSizes(current.missing)
 	}
 	return weight
 }
 
 // selectUnfinished returns the passes that still lack a body.
 func selectUnfinished(passes []*pass) []*pass {
-	return slices.DeleteFunc(slices.Clone(passes), func(current *pass) bool { return len(current.missing) == 0 })
+	return slices.DeleteFunc(slices.Clone(passes), func(current *pass) bool { return current.countMissing() == 0 })
 }
 
-// selectMissing returns the references that current must pull. A previous member pulls none.
-func (r *Reconciler) selectMissing(current *pass, references []reference) []reference {
+// addNeededBodies reports whether list names a body that current may have to pull. A previous member pulls none.
+func (r *Reconciler) addNeededBodies(current *pass, list *referenceList) bool {
 	if current.order.isCollection {
-		return nil
+		return false
 	}
-	return r.selectAbsent(references)
+	absent := r.selectAbsent(list.references)
+	current.missing, _ = mergeReferences(current.missing, absent)
+	current.unresolved.merge(list.fingerprints)
+	return len(absent)+len(list.fingerprints.values) > 0
 }
 
 func (r *Reconciler) selectAbsent(references []reference) (absent []reference) {
@@ -148,45 +174,50 @@ func (r *Reconciler) pullMissing(ctx context.Context, passes []*pass, policy sou
 // pullFromAllSources is pullMissing with allSources. It records in each pass the sources that answered.
 func (r *Reconciler) pullFromAllSources(ctx context.Context, passes []*pass) error {
 	before := r.config.GetMap() // A source of a later map may not be asked for every chunk.
+	silent := &silentPeers{}
+	r.resolveFingerprints(ctx, passes, allSources, silent)
 	failedSources, err := r.pullMissing(ctx, passes, allSources)
 	for _, current := range selectUnfinished(passes) {
-		current.answeredSources = r.listPeers(before, current.order.prefix.GetFirstID(), failedSources)
+		current.answeredSources = r.listPeers(before, current.order.prefix.GetFirstID(), slices.Concat(failedSources, silent.nodeIDs))
 	}
 	return err
 }
 
 // forgetUnreferenced keeps only the missing bodies that one of two fresh lists names. If either is incomplete,
-// the others may still be referenced, and the pass cannot be done.
+// the others may still be referenced, and the pass cannot be done. A head that no group owns may outlive its body.
 func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epochFloor uint64) {
 	passes = selectUnfinished(passes)
 	if len(passes) == 0 {
 		return
 	}
-	query := listQuery{epochFloor: epochFloor}
+	query := listQuery{epochFloor: epochFloor, omitsUnownedKeys: true}
 	lists, answered := r.listReferences(ctx, passes, query, nil)
 	r.confirmLists(ctx, passes, lists, query, answered)
 	for index, list := range lists {
 		current := passes[index]
-		current.isComplete = current.isComplete && list.isComplete
-		current.missing = slices.DeleteFunc(current.missing, func(candidate reference) bool {
-			_, isListed := slices.BinarySearchFunc(list.references, candidate, compareReferences)
+		current.isComplete = current.isComplete && list.isComplete && !current.isUncompared
+		current.missing = slices.DeleteFunc(current.missing, func(candidate reference) bool { return !list.hasBody(candidate.id) })
+		previousCount := len(current.unresolved.values)
+		current.unresolved.values = slices.DeleteFunc(current.unresolved.values, func(fingerprint body.Fingerprint) bool {
+			_, isListed := list.fingerprints.findValue(fingerprint)
 			return !isListed
 		})
+		if len(current.unresolved.values) < previousCount && mayHaveNewFingerprints(current.firstSnapshots, list.fencedSnapshots) {
+			current.isComplete = false
+		}
 	}
 }
 
 // deleteUnlisted deletes the copies that a complete list lacks. It reports false if the store failed, or the
 // history is in doubt.
-func (r *Reconciler) deleteUnlisted(prefix body.Prefix, references []reference, epochFloor uint64) bool {
-	var unlisted []body.StorageID
-	for _, id := range r.config.Store.List(prefix) {
-		for len(references) > 0 && compareIDs(&references[0].id, &id) < 0 {
-			references = references[1:]
-		}
-		if len(references) == 0 || references[0].id != id {
-			unlisted = append(unlisted, id)
-		}
-	}
+func (r *Reconciler) deleteUnlisted(prefix body.Prefix, list *referenceList, epochFloor uint64) bool {
+	ids := r.config.Store.List(prefix)
+	work := r.config.CPUThrottle.StartWork()
+	unlisted := slices.DeleteFunc(ids, func(id body.StorageID) bool {
+		work.CountStep()
+		return list.hasBody(id)
+	})
+	work.Pause()
 	err := r.deleteUnpinned(unlisted, epochFloor)
 	return err == nil || errors.Is(err, errCollectionPaused)
 }

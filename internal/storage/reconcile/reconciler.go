@@ -281,12 +281,12 @@ func (r *Reconciler) recordPass(finished *pass) {
 	} else {
 		r.outbox.addReport(finished.buildReport())
 	}
-	r.Counters.MissingBodies.Add(int64(len(finished.missing)))
+	r.Counters.MissingBodies.Add(int64(finished.countMissing()))
 	progress.attemptFloor, progress.failedGroupID = finished.epochFloor, 0
-	if !finished.isComplete && len(finished.missing) == 0 {
+	if !finished.isComplete && finished.countMissing() == 0 {
 		progress.failedGroupID = finished.failedGroupID
 	}
-	if finished.isComplete && len(finished.missing) == 0 {
+	if finished.isComplete && finished.countMissing() == 0 {
 		r.Counters.DonePasses.Add(1)
 		progress.hasPulled, progress.isReporting, progress.failureCount = true, finished.epochFloor >= progress.minEpochFloor, 0
 		return

@@ -23,18 +23,35 @@ func appendReferences(references []reference, list []byte) []reference {
 	return references
 }
 
+func encodeReferences(references []reference) []byte {
+	list := make([]byte, 0, len(references)*encodedReferenceSize)
+	for index := range references {
+		list = binary.BigEndian.AppendUint32(append(list, references[index].id[:]...), references[index].size)
+	}
+	return list
+}
+
 func compareIDs(a, b *body.StorageID) int { return bytes.Compare(a[:], b[:]) }
 
 func compareReferences(a, b reference) int { return compareIDs(&a.id, &b.id) }
 
-// mergeReferences returns the union of two sorted lists, and the references that only second has.
 func mergeReferences(first, second []reference) (union, gained []reference) {
-	union = make([]reference, 0, max(len(first), len(second)))
+	return mergeSorted(first, second, compareReferences)
+}
+
+// mergeSorted returns the union of two sorted lists, and the items that only second has. Each may be one of the lists itself.
+func mergeSorted[T any](first, second []T, compare func(a, b T) int) (union, gained []T) {
+	if len(second) == 0 {
+		return first, nil
+	} else if len(first) == 0 {
+		return second, second
+	}
+	union = make([]T, 0, max(len(first), len(second)))
 	for _, candidate := range second {
-		for len(first) > 0 && compareReferences(first[0], candidate) < 0 {
+		for len(first) > 0 && compare(first[0], candidate) < 0 {
 			union, first = append(union, first[0]), first[1:]
 		}
-		if len(first) == 0 || first[0].id != candidate.id {
+		if len(first) == 0 || compare(first[0], candidate) != 0 {
 			union, gained = append(union, candidate), append(gained, candidate)
 		}
 	}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"unsafe"
@@ -24,7 +23,7 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	}
 	entry, previousOwnership, previousSpans := decoded.IndexEntry, m.next.Ownership, m.next.GetOwnedSpans()
 	m.batch, m.next.AppliedIndex = batch, logged.Index
-	if err := m.raiseFeatureLevel(entry.FeatureLevel); err != nil {
+	if err := m.raiseFeatureLevel(entry); err != nil {
 		return nil, fmt.Errorf("apply index entry %d: %w", logged.Index, err)
 	}
 	if err := m.applyTime(entry); err != nil {
@@ -40,7 +39,7 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	case entry.MoveStep != nil:
 		result, err = m.applyMoveStep(entry)
 	case entry.MigrationStep != nil:
-		err = m.applyMigrationStep(entry.MigrationStep)
+		err = m.applyMigrationStep(entry.MigrationStep, m.convertReference)
 	case entry.IsSuspension:
 		err = m.applySuspension()
 	case entry.Repair != nil:
@@ -138,56 +137,19 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 	m.getModifiedIndex(key).Store(m.next.AppliedIndex)
 	m.pendingHeads[unsafe.String(&key[0], len(key))] = head //nolint:gosec // Log entries are immutable.
 	m.keyBuffer = store.AppendHeadKey(m.keyBuffer[:0], key)
-	switch {
-	case !next.Exists():
-		m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
-	case m.next.HasFeatureLevel(release.FeatureLevel3):
-		m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer, m.codec.Encode(key, head))
-	default:
-		m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer, head)
+	record := head
+	if m.next.HasFeatureLevel(release.FeatureLevel3) {
+		record = m.codec.Encode(key, head)
 	}
-	m.updateSecondaryIndexes(key, previous, next)
+	if next.Exists() {
+		m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer, record)
+	} else {
+		m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
+	}
+	m.updateSecondaryIndexes(key, previous, next, store.IsCompactHead(record))
 	m.recordUsageChange(key, previous, next)
 	// Moves and purges change nothing that a tenant can read.
 	if m.next.Owns(key) && (next.Exists() || !m.Tenants.IsDeleted(store.GetTenantID(key))) {
 		m.next.Changes.AddChange(m.next.AppliedIndex, key, cmp.Or(next.Version, previous.Version), !next.Exists())
-	}
-}
-
-// updateSecondaryIndexes never sets a key that exists, because release 77eb4b2 removes these keys by SingleDelete.
-// Pebble panics if a read fails while a compaction drops one.
-func (m *Machine) updateSecondaryIndexes(key []byte, previous, next store.HeadSummary) {
-	if !previous.SharesBody(next) {
-		m.updateHint(pebble.InternalKeyKindDelete, key, previous)
-		m.updateHint(pebble.InternalKeyKindSet, key, next)
-		if previous.Exists() {
-			m.keyBuffer = store.AppendReferenceKey(m.keyBuffer[:0], previous.GetBodyRef().StorageID, key)
-			m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
-		}
-		if next.Exists() {
-			m.keyBuffer = binary.BigEndian.AppendUint32(store.AppendReferenceKey(m.keyBuffer[:0], next.GetBodyRef().StorageID, key), next.Size)
-			keyLength := store.ReferenceKeyOffset + len(key)
-			m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer[:keyLength], m.keyBuffer[keyLength:])
-		}
-	}
-	m.updateExpiryIndex(store.ExpiryPrefix, key, previous.ExpiresAtMs, next.ExpiresAtMs)
-	m.updateExpiryIndex(store.ElapsedExpiryPrefix, key, previous.ElapsedExpiryMs, next.ElapsedExpiryMs)
-}
-
-func (m *Machine) updateHint(kind pebble.InternalKeyKind, key []byte, head store.HeadSummary) {
-	if head.HasHint() {
-		m.keyBuffer = store.AppendHintKey(m.keyBuffer[:0], key, head)
-		m.writes.Add(kind, m.keyBuffer, nil)
-	}
-}
-
-func (m *Machine) updateExpiryIndex(prefix byte, key []byte, previousMs, nextMs int64) {
-	if previousMs != nextMs && previousMs != 0 {
-		m.keyBuffer = store.AppendExpiryKey(m.keyBuffer[:0], prefix, previousMs, key)
-		m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
-	}
-	if previousMs != nextMs && nextMs != 0 {
-		m.keyBuffer = store.AppendExpiryKey(m.keyBuffer[:0], prefix, nextMs, key)
-		m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer, nil)
 	}
 }

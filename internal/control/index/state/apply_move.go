@@ -221,6 +221,7 @@ func (m *Machine) saveOwnership(spans keyspan.Set, move *wire.MoveProgress) erro
 	m.next.Ownership = (&wire.Ownership{
 		FormatVersion: FormatVersion, Spans: spans, Move: move, Recovery: m.next.Ownership.Recovery, FeatureLevel: m.next.Ownership.FeatureLevel,
 		Imports: m.next.Ownership.Imports, RoutesEpochFloor: m.next.Ownership.RoutesEpochFloor, Migration: m.next.Ownership.Migration,
+		FingerprintKey: m.next.Ownership.FingerprintKey,
 	}).CloneVT()
 	discardNextSpan(m.next.Ownership)
 	encoded, err := m.next.Ownership.MarshalVT()

@@ -99,6 +99,7 @@ type Machine struct {
 	maxPendingCount int                // the largest size that pendingHeads has had
 	pendingBytes    store.Arena
 	codec           store.HeadCodec
+	encoder         store.SecondaryEncoder
 	results         *resultTable
 	keyBuffer       []byte
 	valueBuffer     []byte

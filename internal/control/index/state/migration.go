@@ -54,11 +54,12 @@ func (s *Snapshot) PlanMigrationStep(maxKeyCount int) (*wire.MigrationStep, erro
 	return step, err
 }
 
-func (m *Machine) applyMigrationStep(step *wire.MigrationStep) error {
+// applyMigrationStep calls onCompact for each head that it has made compact.
+func (m *Machine) applyMigrationStep(step *wire.MigrationStep, onCompact func(key []byte, head store.HeadSummary)) error {
 	if !m.next.CanMigrate() {
 		return nil
 	}
-	if err := m.rewriteHeads(step.Keys); err != nil {
+	if err := m.rewriteHeads(step.Keys, onCompact); err != nil {
 		return err
 	}
 	m.next.Ownership = m.next.Ownership.CloneVT()
@@ -67,15 +68,16 @@ func (m *Machine) applyMigrationStep(step *wire.MigrationStep) error {
 }
 
 // rewriteHeads changes only the format. It reads this replica's own heads, so a damaged leader can at most omit some.
-func (m *Machine) rewriteHeads(keys [][]byte) error {
+func (m *Machine) rewriteHeads(keys [][]byte, onCompact func(key []byte, head store.HeadSummary)) error {
 	for _, key := range keys {
 		head, err := m.readHead(key)
 		if err != nil {
 			return err
 		}
-		if len(head) > 0 {
+		if record := m.codec.Encode(key, head); store.IsCompactHead(record) {
 			m.keyBuffer = store.AppendHeadKey(m.keyBuffer[:0], key)
-			m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer, m.codec.Encode(key, head))
+			m.writes.Add(pebble.InternalKeyKindSet, m.keyBuffer, record)
+			onCompact(key, store.ParseHeadSummary(head))
 		}
 	}
 	return nil

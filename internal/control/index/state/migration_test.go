@@ -36,6 +36,7 @@ func TestSalvageMigratesExactlyTheKnownHeads(t *testing.T) {
 			f.applyEntry(&wire.IndexEntry{MigrationStep: &wire.MigrationStep{Keys: [][]byte{knownKey, unknownKey}}})
 			require.True(t, f.hasCompactHead(knownKey))
 			require.False(t, f.hasCompactHead(unknownKey))
+			require.True(t, f.unknown.Contains(store.AppendReferenceKey(nil, body.StorageID{2}, unknownKey)), "a later store has converted it")
 			require.Equal(t, known.hasOwnership, f.next.Ownership.Migration == nil)
 			require.Equal(t, known.hasOwnership, !f.unknown.Contains([]byte{store.OwnershipPrefix}))
 		})

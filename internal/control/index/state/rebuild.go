@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,8 +20,8 @@ const (
 	rebuildBatchBytes  = 4 << 20
 )
 
-// A hint does not name its key. So a rebuild gives the needed ones this value, and then removes the others.
-var neededHintMark = []byte("needed")
+// A rebuild appends this to the value of each keyless record that a head needs, and then removes the others.
+var neededMark = []byte("needed")
 
 // recordAudit adds the hashes of the secondary records that the heads need, and subtracts those of the stored ones.
 type recordAudit struct {
@@ -38,7 +39,18 @@ func (m *Machine) ListCheckedKinds() []byte {
 
 // StartAudit implements consensus.DerivedRecords.
 func (m *Machine) StartAudit() consensus.RecordAudit {
-	return &recordAudit{sums: make([]uint64, 1), missingHeadCount: m.next.KeyCount}
+	audit := m.newRecordAudit(1)
+	audit.missingHeadCount = m.next.KeyCount
+	return audit
+}
+
+func (m *Machine) newRecordAudit(bucketCount int) *recordAudit {
+	return &recordAudit{sums: make([]uint64, bucketCount), encoder: store.SecondaryEncoder{Secret: m.next.GetFingerprintKey()}}
+}
+
+// listNeededRecords yields the secondary records of the head in key's record.
+func (a *recordAudit) listNeededRecords(key, record []byte) iter.Seq2[[]byte, []byte] {
+	return a.encoder.ListRecords(key, a.codec.Summarize(key, record), store.IsCompactHead(record))
 }
 
 func (a *recordAudit) getSum(keyHash uint64) *uint64 { return &a.sums[keyHash%uint64(len(a.sums))] }
@@ -53,7 +65,7 @@ func (a *recordAudit) AddRecord(key, value []byte) (isDerived bool) {
 	switch {
 	case key[0] == store.HeadPrefix:
 		a.missingHeadCount--
-		for secondaryKey, secondaryValue := range a.encoder.ListRecords(key[1:], a.codec.Summarize(key[1:], value)) {
+		for secondaryKey, secondaryValue := range a.listNeededRecords(key[1:], value) {
 			a.addToSum(secondaryKey, secondaryValue, 1)
 		}
 	case slices.Contains(store.SecondaryPrefixes, key[0]):
@@ -71,7 +83,7 @@ func (a *recordAudit) isSuspect(key []byte) bool { return *a.getSum(xxhash.Sum64
 
 // RebuildDerived implements consensus.DerivedRecords: it computes the secondary indexes and the usage from the heads.
 func (m *Machine) RebuildDerived(batch *pebble.Batch, index uint64) error {
-	audit, usages := &recordAudit{sums: make([]uint64, rebuildBucketCount)}, map[uint64]Usage{}
+	audit, usages := m.newRecordAudit(rebuildBucketCount), map[uint64]Usage{}
 	err := m.scanPrefixes(append([]byte{store.HeadPrefix}, store.SecondaryPrefixes...), func(key, value []byte) error {
 		if !audit.AddRecord(key, value) {
 			tenantID := store.GetTenantID(key[1:])
@@ -103,20 +115,20 @@ func (m *Machine) correctSecondaryRecords(audit *recordAudit) error {
 		return batch.Commit(pebble.NoSync)
 	}
 	removeErr := m.scanPrefixes(store.SecondaryPrefixes, func(key, _ []byte) error {
-		if !audit.isSuspect(key) || key[0] == store.HintPrefix {
+		if !audit.isSuspect(key) || slices.Contains(store.KeylessPrefixes, key[0]) {
 			return nil
 		}
-		if isNeeded, err := m.isSecondaryRecordNeeded(&audit.encoder, key); isNeeded || err != nil {
+		if isNeeded, err := m.isSecondaryRecordNeeded(audit, key); isNeeded || err != nil {
 			return err
 		}
 		_ = batch.Delete(key, nil)
 		return commitIfLarger(rebuildBatchBytes)
 	})
 	addErr := m.scanPrefixes([]byte{store.HeadPrefix}, func(headKey, record []byte) error {
-		for key, value := range audit.encoder.ListRecords(headKey[1:], audit.codec.Summarize(headKey[1:], record)) {
+		for key, value := range audit.listNeededRecords(headKey[1:], record) {
 			if audit.isSuspect(key) {
-				if key[0] == store.HintPrefix {
-					value = neededHintMark
+				if slices.Contains(store.KeylessPrefixes, key[0]) {
+					value = slices.Concat(value, neededMark)
 				}
 				_ = batch.Delete(key, nil) // A later SingleDelete cancels only one Set.
 				_ = batch.Set(key, value, nil)
@@ -127,27 +139,29 @@ func (m *Machine) correctSecondaryRecords(audit *recordAudit) error {
 	if err := errors.Join(removeErr, addErr, commitIfLarger(0)); err != nil {
 		return err
 	}
-	hintErr := m.scanPrefixes([]byte{store.HintPrefix}, func(key, value []byte) error {
-		if bytes.Equal(value, neededHintMark) {
-			_ = batch.Set(key, nil, nil)
+	keylessErr := m.scanPrefixes(store.KeylessPrefixes, func(key, value []byte) error {
+		if unmarked, isNeeded := bytes.CutSuffix(value, neededMark); isNeeded {
+			_ = batch.Set(key, unmarked, nil)
 		} else if audit.isSuspect(key) {
 			_ = batch.Delete(key, nil)
 		}
 		return commitIfLarger(rebuildBatchBytes)
 	})
-	return errors.Join(hintErr, commitIfLarger(0))
+	return errors.Join(keylessErr, commitIfLarger(0))
 }
 
-func (m *Machine) isSecondaryRecordNeeded(encoder *store.SecondaryEncoder, databaseKey []byte) (bool, error) {
+func (m *Machine) isSecondaryRecordNeeded(audit *recordAudit, databaseKey []byte) (isNeeded bool, err error) {
 	key := store.GetSecondaryIndexKey(databaseKey)
-	m.pendingBytes.Block = m.pendingBytes.Block[:0] // No head is pending during a rebuild.
-	head, err := m.readHead(key)
-	for neededKey := range encoder.ListRecords(key, store.ParseHeadSummary(head)) {
-		if bytes.Equal(neededKey, databaseKey) {
-			return true, err
-		}
+	record, closer, err := m.next.store.DB.Get(store.AppendHeadKey(nil, key)) // No head is pending during a rebuild.
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	return false, err
+	for neededKey := range audit.listNeededRecords(key, record) {
+		isNeeded = isNeeded || bytes.Equal(neededKey, databaseKey)
+	}
+	return isNeeded, closer.Close()
 }
 
 // scanPrefixes visits the committed records of some kinds.

@@ -5,8 +5,6 @@ import (
 	"cmp"
 
 	"github.com/corvane/certkv/internal/cluster/body"
-	"github.com/corvane/certkv/internal/cluster/keyspan"
-	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
@@ -15,18 +13,19 @@ const (
 	ReferenceSize = body.StorageIDSize + 4
 	// A reply ends with the prefix that reaches this size.
 	MaxReferenceBytes = 4 << 20
-	MaxFoundKeyCount  = 10_000
+	// maxUnownedScanCount keeps a list within its timeout during the move of a large range.
+	maxUnownedScanCount = 1 << 18
 	// A seek costs about as much as this many steps.
 	maxSkippedSteps = 16
 )
 
 // EstimateReplyBytes sizes one buffer for all lists, whose growth would otherwise be a quarter of a scan's garbage.
-func EstimateReplyBytes(keyCount uint64, prefix body.Prefix, prefixCount int) uint64 {
-	listBytes := min((keyCount+keyCount/16)>>prefix.Length*ReferenceSize, 2*MaxReferenceBytes)
+func EstimateReplyBytes(keyCount uint64, prefix body.Prefix, prefixCount int, itemSize uint64) uint64 {
+	listBytes := min((keyCount+keyCount/16)>>prefix.Length*itemSize, 2*MaxReferenceBytes)
 	return min(listBytes*uint64(prefixCount), MaxReferenceBytes+listBytes)
 }
 
-// AppendReferences appends each storage id with prefix that an owned key refers to, once. Its work is bounded by
+// AppendReferences appends each storage id with prefix that a full reference of an owned key names, once. Its work is bounded by
 // the number of ids, however many keys share one.
 func (s *Snapshot) AppendReferences(references []byte, prefix body.Prefix) ([]byte, error) {
 	keys, iterator := store.GetReferenceBounds(prefix), s.Iterator
@@ -60,29 +59,44 @@ func (s *Snapshot) findNextReference(id body.StorageID, key []byte, isListed boo
 	return store.AppendReferenceKey(nil, id, store.KeyAfterAll)
 }
 
-// FindKeys adds the owned keys that refer to id, also during a suspension, until response has limit keys.
-func (s *Snapshot) FindKeys(id body.StorageID, limit int, response *wire.FindKeysResponse) error {
-	keys := store.Bounds{Lower: store.AppendReferenceKey(nil, id, nil), Upper: []byte{store.ReferencePrefix + 1}}
-	firstIndex := len(response.Keys)
-	err := s.scan(keys, func(databaseKey, _ []byte) bool {
-		key, hasID := bytes.CutPrefix(databaseKey, keys.Lower)
-		if !hasID || len(response.Keys) >= limit {
-			return false
-		}
-		if keyspan.Set(s.Ownership.Spans).Find(key) != nil {
-			response.Keys, response.StorageIds = append(response.Keys, bytes.Clone(key)), append(response.StorageIds, id[:])
-		}
-		return true
-	})
-	for _, key := range response.Keys[firstIndex:] {
-		hash := id[:]
-		err = cmp.Or(err, s.scanHeads(store.GetHeadBounds(&wire.Span{Start: key, End: append(bytes.Clone(key), 0)}), func(_, head []byte) bool {
-			if summary := store.ParseHeadSummary(head); summary.Exists() && summary.GetBodyRef().StorageID == id {
-				hash = bytes.Clone(summary.Hash)
+// OmittedReferences is a set of the database keys of compact references.
+type OmittedReferences map[string]bool
+
+// ListUnownedReferences returns the compact references of the first maxUnownedScanCount heads that the group does not own.
+func (s *Snapshot) ListUnownedReferences() (unowned OmittedReferences, err error) {
+	unowned = OmittedReferences{}
+	encoder, scanCount := store.SecondaryEncoder{Secret: s.GetFingerprintKey()}, 0
+	for _, span := range s.listUnownedSpans() {
+		err = cmp.Or(err, s.scanHeads(store.GetHeadBounds(span), func(databaseKey, head []byte) bool {
+			if summary := store.ParseHeadSummary(head); summary.HasCompactReference() {
+				reference, _ := encoder.EncodeReference(databaseKey[1:], summary, true)
+				unowned[string(reference)] = true
 			}
-			return false
+			s.Work.CountStep()
+			scanCount++
+			return scanCount < maxUnownedScanCount
 		}))
-		response.Hashes = append(response.Hashes, hash)
 	}
-	return err
+	return unowned, err
+}
+
+// AppendFingerprints is AppendReferences for the compact references that are not omitted, whoever owns their keys.
+func (s *Snapshot) AppendFingerprints(fingerprints []byte, prefix body.Prefix, omitted OmittedReferences) ([]byte, error) {
+	keys, iterator := store.GetCompactReferenceBounds(prefix), s.Iterator
+	iterator.SetBounds(keys.Lower, keys.Upper)
+	skippedCount := 0
+	for ok := iterator.First(); ok; s.Work.CountStep() {
+		fingerprint, _ := store.ParseCompactReferenceKey(iterator.Key())
+		if bytes.HasSuffix(fingerprints, fingerprint[:]) {
+			skippedCount++
+		} else if !omitted[string(iterator.Key())] {
+			fingerprints, skippedCount = append(fingerprints, fingerprint[:]...), 0
+		}
+		if skippedCount < maxSkippedSteps {
+			ok = iterator.Next()
+		} else {
+			ok, skippedCount = iterator.SeekGE(store.GetFingerprintBounds(fingerprint).Upper), 0
+		}
+	}
+	return fingerprints, iterator.Error()
 }

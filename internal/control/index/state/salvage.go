@@ -1,13 +1,16 @@
 package state
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/salvage"
@@ -18,7 +21,7 @@ var (
 	journalSpan    = salvage.GetKindSpan(store.JournalPrefix, store.JournalPrefix)
 	headSpan       = salvage.GetKindSpan(store.HeadPrefix, store.HeadPrefix)
 	secondarySpans = keyspan.Set{
-		salvage.GetKindSpan(store.ReferencePrefix, store.ExpiryPrefix), salvage.GetKindSpan(store.HintPrefix, store.HintPrefix),
+		salvage.GetKindSpan(store.ReferencePrefix, store.ExpiryPrefix), salvage.GetKindSpan(store.HintPrefix, store.CompactReferencePrefix),
 		salvage.GetKindSpan(store.ElapsedExpiryPrefix, store.ElapsedExpiryPrefix),
 	}
 	// counterSpans have the records that every entry may read and write, such as the journal and the results.
@@ -77,7 +80,8 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 	if err != nil {
 		return fmt.Errorf("decode index entry %d: %w", logged.Index, err)
 	}
-	if entry.MigrationStep != nil {
+	if slices.ContainsFunc(entry.MigrationStep.GetKeys(), s.isHeadUnknown) {
+		s.invalidateSecondaries()                                                               // The step converts references that the replay omits.
 		entry.MigrationStep.Keys = slices.DeleteFunc(entry.MigrationStep.Keys, s.isHeadUnknown) // A write would make them known.
 		logged.Data = EncodeEntry(entry.IndexEntry)
 	}
@@ -122,13 +126,14 @@ func (s *Salvager) isHeadUnknown(key []byte) bool {
 
 // replayUpgrade applies a new feature level and a migration step, which need no counters. That keeps the known records
 // equal to those of the stores at later log indexes. Without the ownership it assumes that a step took effect, since a
-// leader proposes none during a move.
+// leader proposes none during a move. The references are unknown by now, and so may be their key.
 func (s *Salvager) replayUpgrade(batch *pebble.Batch, entry *wire.IndexEntry, commitBatch func() error) (err error) {
 	s.batch = batch
+	skipReference := func([]byte, store.HeadSummary) {}
 	if s.unknown.Contains([]byte{store.OwnershipPrefix}) {
-		err = s.rewriteHeads(entry.MigrationStep.GetKeys())
-	} else if err = s.raiseFeatureLevel(entry.FeatureLevel); err == nil && entry.MigrationStep != nil {
-		err = s.applyMigrationStep(entry.MigrationStep)
+		err = s.rewriteHeads(entry.MigrationStep.GetKeys(), skipReference)
+	} else if err = s.raiseFeatureLevel(entry); err == nil && entry.MigrationStep != nil {
+		err = s.applyMigrationStep(entry.MigrationStep, skipReference)
 	}
 	if err != nil {
 		return err
@@ -140,6 +145,10 @@ func (s *Salvager) replayUpgrade(batch *pebble.Batch, entry *wire.IndexEntry, co
 func (s *Salvager) InvalidateDerived() {
 	s.hasUsage = false
 	s.unknown.AddSpan(journalSpan)
+	s.invalidateSecondaries()
+}
+
+func (s *Salvager) invalidateSecondaries() {
 	for _, span := range secondarySpans {
 		s.unknown.AddSpan(span)
 	}
@@ -186,7 +195,11 @@ func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (h
 
 // CompleteState implements salvage.Machine.
 func (s *Salvager) CompleteState() (losses []string, err error) {
-	if losses, err = s.removeUnknownHeads(); err != nil {
+	counts, err := s.countRecordedKeys()
+	if err != nil {
+		return nil, err
+	}
+	if losses, err = s.removeUnknownHeads(counts); err != nil {
 		return nil, err
 	}
 	recorded := s.Tenants.GetTotalUsage()
@@ -195,7 +208,10 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 	if s.unknown.Contains([]byte{store.OwnershipPrefix}) {
 		// Without a move number, this claim yields to that of any group to which a span has moved since. The phase
 		// tells the route repair that a copy which another group has only imported may be outdated.
-		s.batch, s.next.Ownership = batch, &wire.Ownership{FeatureLevel: s.next.Ownership.FeatureLevel, Migration: s.next.Ownership.Migration}
+		s.batch = batch
+		if s.next.Ownership, err = s.recoverFormat(); err != nil {
+			return nil, err
+		}
 		if err := s.saveOwnership(s.RoutedSpans, &wire.MoveProgress{Phase: PhaseCanceled}); err != nil {
 			return nil, err
 		}
@@ -207,6 +223,7 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return nil, err
 	}
+	losses = append(losses, s.describeTenantLosses(counts)...)
 	switch counted := s.Tenants.GetTotalUsage(); {
 	case !s.isComplete:
 		losses = append(losses, "counters or request results are unreadable: a write that is repeated with its Idempotency-Key may take effect again")
@@ -218,4 +235,24 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 			recorded.KeyCount, recorded.ValueBytes, counted.KeyCount, counted.ValueBytes))
 	}
 	return losses, nil
+}
+
+// recoverFormat returns the parts of an unknown ownership that describe the records. If any head is compact, the group
+// must stay at feature level 3: reaching it again would change the fingerprint key, and orphan every compact reference.
+func (s *Salvager) recoverFormat() (*wire.Ownership, error) {
+	older := s.next.Ownership
+	format := &wire.Ownership{FeatureLevel: older.FeatureLevel, Migration: older.Migration, FingerprintKey: older.FingerprintKey}
+	if s.next.HasFeatureLevel(release.FeatureLevel3) {
+		return format, nil
+	}
+	hasCompactHead := false
+	err := s.scanPrefixes([]byte{store.HeadPrefix}, func(_, record []byte) error {
+		hasCompactHead = hasCompactHead || store.IsCompactHead(record)
+		return nil
+	})
+	if hasCompactHead { // The rebuild that follows writes the references under the new key.
+		format = &wire.Ownership{FeatureLevel: release.FeatureLevel3, Migration: &wire.Migration{}, FingerprintKey: make([]byte, body.FingerprintKeySize)}
+		_, _ = rand.Read(format.FingerprintKey)
+	}
+	return format, err
 }

@@ -26,8 +26,8 @@ func (s *Salvager) invalidateHead(key []byte) {
 	s.unreplayedKeys[string(key)] = true
 }
 
-// removeUnknownHeads names the keys from the log, from the reverse index and from older heads, which other blocks hold.
-func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
+// removeUnknownHeads names the keys from the log, from full references and from older heads, which other blocks hold.
+func (s *Salvager) removeUnknownHeads(counts keyCounts) (losses []string, err error) {
 	for _, span := range s.unknown.GetSpans().Clip(headSpan) {
 		losses = append(losses, fmt.Sprintf("no replica can read the keys from %s up to %s",
 			describeBoundary(span.Start[1:], "the first"), describeBoundary(span.End[1:], "the last")))
@@ -40,12 +40,13 @@ func (s *Salvager) removeUnknownHeads() (losses []string, err error) {
 	maps.Copy(unreported, s.collectedKeys)
 	reportKey := func(key, hash []byte) {
 		s.reportLostKey(key, hash)
+		counts.getTenant(store.GetTenantID(key)).namedCount++
 		delete(unreported, string(key))
 	}
 	referenceErr := s.reportHeadlessReferences(reportKey)
 	olderCount, err := s.resolveOlderHeads(reportKey, func(key []byte) { delete(unreported, string(key)) })
 	for _, key := range slices.Sorted(maps.Keys(unreported)) {
-		s.reportLostKey([]byte(key), nil)
+		reportKey([]byte(key), nil)
 	}
 	if olderCount > 0 && s.KeepsOlderHeads {
 		losses = append(losses, fmt.Sprintf("%d keys of these ranges keep their last readable value: older values and deleted keys may return", olderCount))

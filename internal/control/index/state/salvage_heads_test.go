@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,10 +15,12 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
 	"github.com/corvane/certkv/internal/control/consensus/salvage"
+	"github.com/corvane/certkv/internal/control/index/store"
 )
 
 // writeStoreWithHiddenHead writes three tables. The first has the ownership and the head of key, and the only block of
@@ -108,4 +112,53 @@ func encodeHead(t *testing.T) []byte {
 	encoded, err := (&wire.Head{Hash: make([]byte, body.HashSize), Size: 1}).MarshalVT()
 	require.NoError(t, err)
 	return encoded
+}
+
+func (f *replayFixture) listFingerprints() (fingerprints []byte) {
+	require.NoError(f.t, f.Restore(f.next.store))
+	require.NoError(f.t, f.ReadSnapshot(func(read *Snapshot) (err error) {
+		fingerprints, err = read.AppendFingerprints(nil, body.Prefix{}, nil)
+		return err
+	}))
+	return fingerprints
+}
+
+func TestSalvageThatLosesTheFingerprintKeyKeepsItsNewOne(t *testing.T) {
+	f, hash := newReplayFixture(t), body.Hash{1}
+	raise := &wire.IndexEntry{FeatureLevel: release.FeatureLevel3, FingerprintKey: []byte("sixteen byte key")}
+	f.applyEntry(raise)
+	f.applyPut(1, wire.AppendIndexKey(nil, 1, []byte("key")), hash)
+	require.NoError(t, f.next.store.DB.Delete([]byte{store.OwnershipPrefix}, pebble.NoSync))
+	require.NoError(t, f.Restore(f.next.store))
+	f.unknown.AddKey([]byte{store.OwnershipPrefix})
+	_, err := f.CompleteState()
+	require.NoError(t, err)
+
+	*f.unknown = salvage.UnknownKeys{}
+	require.NoError(t, f.Restore(f.next.store))
+	f.applyEntry(raise)
+	key := f.next.GetFingerprintKey()
+	expected := key.ComputeFingerprint(hash.GetDefaultStorageID())
+	require.NotZero(t, key)
+	require.Equal(t, expected[:], f.listFingerprints())
+}
+
+func TestSalvageCountsTheKeysThatOnlyCompactReferencesRecord(t *testing.T) {
+	for _, hasUsage := range []bool{true, false} {
+		f := newReplayFixture(t)
+		f.applyEntry(&wire.IndexEntry{FeatureLevel: release.FeatureLevel3})
+		for index, name := range []string{"a", "b", "c", "d"} {
+			f.applyPut(index+1, wire.AppendIndexKey(nil, 7, []byte(name)), body.Hash{1})
+		}
+		f.applyPut(5, wire.AppendIndexKey(nil, 8, []byte("a")), body.Hash{1})
+		makeHeadKey := func(name string) []byte { return store.AppendHeadKey(nil, wire.AppendIndexKey(nil, 7, []byte(name))) }
+		require.NoError(t, f.next.store.DB.DeleteRange(makeHeadKey("a"), makeHeadKey("c"), pebble.NoSync))
+		f.unknown.AddSpan(&wire.Span{Start: makeHeadKey("a"), End: makeHeadKey("d")})
+		f.hasUsage = hasUsage
+		losses, err := f.CompleteState()
+		require.NoError(t, err)
+		require.Equal(t, [][]byte{makeHeadKey("c")[1:]}, f.lostKeys)
+		losses = slices.DeleteFunc(losses, func(loss string) bool { return !strings.Contains(loss, "further keys") })
+		require.Equal(t, []string{"tenant id 0000000000000007 has lost about 2 further keys in 1 of these ranges, which no readable record names"}, losses)
+	}
 }

@@ -17,6 +17,14 @@ func listStoredSpans(ownership *wire.Ownership) keyspan.Set {
 	return stored
 }
 
+// listUnownedSpans covers the heads that the group stores without owning them. Only a recovery leaves stray ones.
+func (s *Summary) listUnownedSpans() keyspan.Set {
+	if s.Ownership.Recovery != nil {
+		return s.GetOwnedSpans().Complement()
+	}
+	return listStoredSpans(s.Ownership).Subtract(s.Ownership.Spans)
+}
+
 // FindStrayHeads returns the extent of the heads in each part of spans that is outside listStoredSpans.
 func (s *Snapshot) FindStrayHeads(spans []*wire.Span) (found []*wire.Span, err error) {
 	unrecorded := listStoredSpans(s.Ownership).Complement()

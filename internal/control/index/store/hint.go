@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/corvane/certkv/internal/cluster/body"
 )
 
@@ -25,27 +23,22 @@ func (i HeadSummary) HasHint() bool {
 }
 
 // AppendHintKey appends the database key of the hint of key's head.
-func AppendHintKey(destination, key []byte, head HeadSummary) []byte {
-	destination = appendHintStart(destination, GetTenantID(key), body.Hash(head.Hash))
-	destination = binary.BigEndian.AppendUint16(destination, head.Placement.GetPrefix())
-	return appendFingerprint(destination, hintKeySize, head.Hash, key)
+func AppendHintKey(destination []byte, secret *body.FingerprintKey, key []byte, head HeadSummary) []byte {
+	destination = appendHintStart(destination, secret, GetTenantID(key), body.Hash(head.Hash))
+	keySum := secret.ComputeSum(body.SumOfIndexKey, key)
+	return append(binary.BigEndian.AppendUint16(destination, head.Placement.GetPrefix()), keySum[:hintKeySize]...)
 }
 
-func appendHintStart(destination []byte, tenantID uint64, hash body.Hash) []byte {
-	return appendFingerprint(append(destination, HintPrefix), hintValueSize, hash[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), tenantID))
-}
-
-func appendFingerprint(destination []byte, size int, hash, scope []byte) []byte {
-	var digest xxhash.Digest
-	digest.Reset()
-	_, _ = digest.Write(hash)
-	_, _ = digest.Write(scope)
-	return binary.BigEndian.AppendUint64(destination, digest.Sum64())[:len(destination)+size]
+func appendHintStart(destination []byte, secret *body.FingerprintKey, tenantID uint64, hash body.Hash) []byte {
+	// With half of the hash, the sum takes one block of SHA-256.
+	scoped := append(binary.BigEndian.AppendUint64(make([]byte, 0, body.HashSize), tenantID), hash[:body.HashSize/2]...)
+	sum := secret.ComputeSum(body.SumOfTenantHash, scoped)
+	return append(append(destination, HintPrefix), sum[:hintValueSize]...)
 }
 
 // GetHintBounds covers the hints of the tenant's hash whose placement follows after.
-func GetHintBounds(tenantID uint64, hash body.Hash, after body.Placement) Bounds {
-	start := slices.Clip(appendHintStart(nil, tenantID, hash))
+func GetHintBounds(secret *body.FingerprintKey, tenantID uint64, hash body.Hash, after body.Placement) Bounds {
+	start := slices.Clip(appendHintStart(nil, secret, tenantID, hash))
 	bounds := Bounds{start, append(start, KeyAfterAll[:chosenPrefixSize+hintKeySize+1]...)}
 	if after != body.PlacedByHash {
 		bounds.Lower = append(binary.BigEndian.AppendUint16(start, after.GetPrefix()), KeyAfterAll[:hintKeySize+1]...)

@@ -11,14 +11,15 @@ import (
 // The first byte of a database key. Integers in keys are big-endian. The cursor of a range move is a
 // database key, and relies on HeadPrefix < ResultPrefix < ChangePrefix.
 const (
-	OwnershipPrefix byte = iota + 1 // wire.Ownership
-	JournalPrefix                   // log index: counters and changed tenant rows
-	HeadPrefix                      // index key: a record of HeadCodec
-	ReferencePrefix                 // storage id, index key: body size
-	ExpiryPrefix                    // expires_at_ms, index key: nothing
-	ResultPrefix                    // result bucket, log index: packed results
-	ChangePrefix                    // log index, position: packed result and index key
-	HintPrefix                      // fingerprint of tenant and hash, chosen prefix, fingerprint of the head: nothing
+	OwnershipPrefix        byte = iota + 1 // wire.Ownership
+	JournalPrefix                          // log index: counters and changed tenant rows
+	HeadPrefix                             // index key: a record of HeadCodec
+	ReferencePrefix                        // storage id, index key: body size
+	ExpiryPrefix                           // expires_at_ms, index key: nothing
+	ResultPrefix                           // result bucket, log index: packed results
+	ChangePrefix                           // log index, position: packed result and index key
+	HintPrefix                             // fingerprint of tenant and hash, chosen prefix, sum of the index key: nothing
+	CompactReferencePrefix                 // fingerprint of the storage id, tenant serial, sum of the index key: body size, expiry
 
 	AcceptedClockPrefix byte = 20 // wire.AcceptedClock
 	ElapsedExpiryPrefix byte = 21 // elapsed_expiry_ms, index key: nothing
@@ -26,7 +27,7 @@ const (
 
 var knownPrefixes = []byte{
 	OwnershipPrefix, JournalPrefix, HeadPrefix, ReferencePrefix, ExpiryPrefix, ResultPrefix, ChangePrefix,
-	HintPrefix, AcceptedClockPrefix, ElapsedExpiryPrefix,
+	HintPrefix, CompactReferencePrefix, AcceptedClockPrefix, ElapsedExpiryPrefix,
 }
 
 // The sizes of index keys, and their offsets in database keys.

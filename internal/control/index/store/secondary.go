@@ -3,13 +3,18 @@ package store
 import (
 	"encoding/binary"
 	"iter"
+
+	"github.com/corvane/certkv/internal/cluster/body"
 )
 
-// SecondaryPrefixes are the kinds of the records that follow from a head.
-var SecondaryPrefixes = []byte{ReferencePrefix, ExpiryPrefix, HintPrefix, ElapsedExpiryPrefix}
+// SecondaryPrefixes are the kinds of the records that follow from a head, and KeylessPrefixes those that do not name its key.
+var (
+	SecondaryPrefixes = []byte{ReferencePrefix, ExpiryPrefix, HintPrefix, CompactReferencePrefix, ElapsedExpiryPrefix}
+	KeylessPrefixes   = []byte{HintPrefix, CompactReferencePrefix}
+)
 
 // GetSecondaryIndexKey returns the index key at the end of a secondary record's key, which is empty if that is too short.
-// A hint has none.
+// The record must not be keyless.
 func GetSecondaryIndexKey(databaseKey []byte) []byte {
 	offset := ExpiryKeyOffset
 	if databaseKey[0] == ReferencePrefix {
@@ -18,27 +23,39 @@ func GetSecondaryIndexKey(databaseKey []byte) []byte {
 	return databaseKey[min(offset, len(databaseKey)):]
 }
 
-// SecondaryEncoder reuses one buffer for the secondary records of many heads.
-type SecondaryEncoder struct{ buffer []byte }
+// SecondaryEncoder reuses one buffer for the secondary records of many heads. Each record is valid until the next one.
+type SecondaryEncoder struct {
+	Secret body.FingerprintKey
+	buffer []byte
+}
 
-// ListRecords yields the key and value of each secondary record of a head. They are valid until the next one.
-func (e *SecondaryEncoder) ListRecords(key []byte, head HeadSummary) iter.Seq2[[]byte, []byte] {
+// ListRecords yields the key and value of each secondary record of a head. isCompact describes the head's record.
+func (e *SecondaryEncoder) ListRecords(key []byte, head HeadSummary, isCompact bool) iter.Seq2[[]byte, []byte] {
 	return func(yield func(databaseKey, value []byte) bool) {
-		if !head.Exists() {
-			return
-		}
 		yieldExpiry := func(prefix byte, expiryMs int64) bool {
 			e.buffer = AppendExpiryKey(e.buffer[:0], prefix, expiryMs, key)
 			return expiryMs == 0 || yield(e.buffer, nil)
 		}
-		if head.HasHint() {
-			if e.buffer = AppendHintKey(e.buffer[:0], key, head); !yield(e.buffer, nil) {
-				return
-			}
-		}
-		e.buffer = binary.BigEndian.AppendUint32(AppendReferenceKey(e.buffer[:0], head.GetBodyRef().StorageID, key), head.Size)
-		keyLength := ReferenceKeyOffset + len(key)
-		_ = yield(e.buffer[:keyLength], e.buffer[keyLength:]) && yieldExpiry(ExpiryPrefix, head.ExpiresAtMs) &&
-			yieldExpiry(ElapsedExpiryPrefix, head.ElapsedExpiryMs)
+		_ = head.Exists() && yield(e.EncodeReference(key, head, isCompact)) && (!head.HasHint() || yield(e.EncodeHint(key, head), nil)) &&
+			yieldExpiry(ExpiryPrefix, head.ExpiresAtMs) && yieldExpiry(ElapsedExpiryPrefix, head.ElapsedExpiryMs)
 	}
+}
+
+// EncodeReference returns the reference of a head that exists. isCompact describes the head's record.
+func (e *SecondaryEncoder) EncodeReference(key []byte, head HeadSummary, isCompact bool) (databaseKey, value []byte) {
+	id, keyLength := head.GetBodyRef().StorageID, ReferenceKeyOffset+len(key)
+	if isCompact && head.HasCompactReference() {
+		e.buffer = AppendCompactReferenceKey(e.buffer[:0], &e.Secret, id, key)
+		keyLength = len(e.buffer)
+		e.buffer = appendCompactReferenceValue(e.buffer, head)
+	} else {
+		e.buffer = binary.BigEndian.AppendUint32(AppendReferenceKey(e.buffer[:0], id, key), head.Size)
+	}
+	return e.buffer[:keyLength], e.buffer[keyLength:]
+}
+
+// EncodeHint returns the database key of the hint of a head that has one.
+func (e *SecondaryEncoder) EncodeHint(key []byte, head HeadSummary) []byte {
+	e.buffer = AppendHintKey(e.buffer[:0], &e.Secret, key, head)
+	return e.buffer
 }
