@@ -87,6 +87,35 @@ func (c *Cache) GetWithAge(key []byte) (value []byte, isOld, ok bool) {
 	return value, c.chunkNumber-number >= c.maxChunkCount*3/4, bytes.Equal(storedKey, key)
 }
 
+// GetAll is Get for each of keys. It sets values[index], to nil for a key that is not cached, and returns the indexes of
+// those keys. Each step has a short loop of its own, in which the CPU's cache misses for several keys overlap.
+func (c *Cache) GetAll(keys, values [][]byte) (missingIndexes []int) {
+	const stepLength = 32
+	var positions [stepLength]uint64
+	var isFound [stepLength]bool
+	var storedKeys [stepLength][]byte
+	for start := 0; start < len(keys); start += stepLength {
+		step := keys[start:min(start+stepLength, len(keys))]
+		for index, key := range step {
+			positions[index] = maphash.Bytes(c.seed, key)
+		}
+		for index := range step {
+			positions[index], isFound[index] = c.positions[positions[index]]
+		}
+		for index, position := range positions[:len(step)] {
+			if isFound[index] {
+				storedKeys[index], values[start+index], _ = splitRecord((*c.getChunk(position >> chunkShift))[position%ChunkSize:])
+			}
+		}
+		for index, key := range step {
+			if !isFound[index] || !bytes.Equal(storedKeys[index], key) {
+				values[start+index], missingIndexes = nil, append(missingIndexes, start+index)
+			}
+		}
+	}
+	return missingIndexes
+}
+
 // MayContain reports false only if key is not cached. It reads no chunk.
 func (c *Cache) MayContain(key []byte) bool {
 	_, ok := c.positions[maphash.Bytes(c.seed, key)]

@@ -130,14 +130,7 @@ func (m *Machine) ReadCachedHeads(keys, heads [][]byte) (current Summary, missin
 	if err := m.checkReadable(); err != nil {
 		return Summary{}, nil, err
 	}
-	for index, key := range keys {
-		var ok bool
-		heads[index], ok = m.Cache.Get(key)
-		if !ok {
-			missingIndexes = append(missingIndexes, index)
-		}
-	}
-	return m.published, missingIndexes, nil
+	return m.published, m.Cache.GetAll(keys, heads), nil
 }
 
 // ReadHeads returns the stored heads of keys, as of basis or a later state. It may wait for I/O, but not for Commit.
