@@ -32,7 +32,7 @@ const (
 	minDefaultPlacementGroups = 256
 	// With 3 members each, a node then belongs to 48 to 96 placement groups.
 	placementGroupsPerNode = 16
-	// One leader for each node of a quorum. Each further group costs its own log entries whatever the load.
+	// One leader for each node of a quorum, which a cluster of several cells needs for its lookups.
 	indexGroupsPerCell = 3
 )
 
@@ -185,10 +185,15 @@ func (g *Genesis) BuildGroups(first *clustermap.Map) (map[uint32]consensus.Genes
 	return groups, err
 }
 
+// chooseIndexGroupCount gives a single cell one group. Each further group costs its own log entries whatever the load,
+// and can be added later but never removed.
 func chooseIndexGroupCount(controlNodes []GenesisNode) int {
 	domains := make([]string, len(controlNodes))
 	for index, member := range controlNodes {
 		domains[index] = member.Identity.Domain
 	}
-	return min(scheduler.CountCells(domains)*indexGroupsPerCell, root.MaxIndexGroups)
+	if cellCount := scheduler.CountCells(domains); cellCount > 1 {
+		return min(cellCount*indexGroupsPerCell, root.MaxIndexGroups)
+	}
+	return 1
 }

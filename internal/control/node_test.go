@@ -43,6 +43,16 @@ func TestGenesisRefusesInvalidOptions(t *testing.T) {
 	})
 }
 
+func TestOnlyAClusterOfSeveralCellsStartsWithSeveralIndexGroups(t *testing.T) {
+	for nodeCount, expectedCount := range map[int]int{3: 1, 6: 1, 12: 6, 30: 15} {
+		nodes := make([]GenesisNode, nodeCount)
+		for index := range nodes {
+			nodes[index].Identity.Domain = fmt.Sprint(index % 6)
+		}
+		require.Equal(t, expectedCount, chooseIndexGroupCount(nodes), "node_count=%d", nodeCount)
+	}
+}
+
 func TestDirectoryBelongsToOneCluster(t *testing.T) {
 	first, second := newStoppedCluster(t, 3), newStoppedCluster(t, 3)
 	member := first.members[0]

@@ -54,6 +54,7 @@ func runWithCluster(m *testing.M) error {
 		return err
 	}
 	options := localcluster.DefaultOptions()
+	options.IndexGroupCount = 3
 	if options.Port, err = findFreePort(); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ export CHROMIUM_PATH=${CHROMIUM_PATH:-$(command -v chromium)}
 CERTKV_CLUSTER_DIRECTORY=$(mktemp -d)
 export CERTKV_CLUSTER_DIRECTORY
 trap '"$repository/bin/certkv" cluster down --dir "$CERTKV_CLUSTER_DIRECTORY"; rm -rf "$CERTKV_CLUSTER_DIRECTORY"' EXIT
-"$repository/bin/certkv" cluster up --detach --edges 1 --dir "$CERTKV_CLUSTER_DIRECTORY" --port "${CERTKV_TEST_PORT:-12500}" --repair-delay 5s >/dev/null
+"$repository/bin/certkv" cluster up --detach --edges 1 --index-groups 3 --dir "$CERTKV_CLUSTER_DIRECTORY" --port "${CERTKV_TEST_PORT:-12500}" --repair-delay 5s >/dev/null
 
 (cd cloudflarego && go test -count=1 ./...)
 npm test

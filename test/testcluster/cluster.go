@@ -52,10 +52,10 @@ type Cluster struct {
 	mountPoints []string
 }
 
-// Start starts a cluster with 3 gateways and otherwise default options, as changed by edits.
+// Start starts a cluster with 3 gateways, 3 index groups and otherwise default options, as changed by edits.
 func Start(t testing.TB, edits ...func(*Options)) *Cluster {
 	options := localcluster.DefaultOptions()
-	options.GatewayCount, options.Port = 3, ReservePorts(t)
+	options.GatewayCount, options.IndexGroupCount, options.Port = 3, 3, ReservePorts(t)
 	for _, edit := range edits {
 		edit(&options)
 	}
