@@ -34,3 +34,14 @@ That is the one place where a hint has to be right, and `TestCursorAdvancesOnlyO
 
 My first plan emptied the log at each change of ownership. That would have expired the cursors of all tenants of two groups, and woken all their watchers at once, twice per move.
 The log records the spans that changed their owner instead, and only a cursor or watcher that overlaps one is affected.
+
+## The cost of a wait
+
+The first version kept each request's coroutine, and woke all watchers of a change at once. An independent test sent 40,000 waits for one key over 8 streams, and then one put (one run each, on a busy machine):
+
+| version | gateway's RSS | answers |
+|---|--:|---|
+| a coroutine per wait | 641 MiB | 22,305 got 503, because the backlog holds 16,384 requests |
+| suspended like a get, and resumed 512 at a time with tenants in turn | 283 MiB | all correct within 0.8 s; another tenant's gets took up to 70 ms |
+
+I had expected admission to absorb such a burst. It is built to refuse one.

@@ -23,7 +23,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/readpath"
 )
 
-// startGet suspends the exchange, unless it returns an error or has waited for a change.
+// startGet suspends the exchange, unless it returns an error or a wait needs no suspension.
 func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte, query url.Values) (err error) {
 	request := readpath.GetRequest{Key: key, OmitsValue: exchange.IsHead()}
 	get := httpio.Get{Respond: respondToGet, IsDeadlineRequested: tenant.isDeadlineRequested, ConfirmationEnd: tenant.confirmationEnd}
@@ -45,11 +45,10 @@ func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte, 
 		request.MaxValueSize = batch.MaxValueBytes
 	}
 	if query.Has("wait") {
-		waiting, err := parseWait(exchange, tenant.operation, query)
-		if err := cmp.Or(err, tenant.operation.FinishAdmission()); err != nil {
+		if err := tenant.operation.FinishAdmission(); err != nil {
 			return err
 		}
-		return setGetResponse(exchange, &get, waiting.waitForKey(request))
+		return tenant.waitForKey(exchange, query, request, get)
 	}
 	return httpio.StartGet(exchange, &request, &get)
 }

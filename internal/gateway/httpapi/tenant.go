@@ -111,7 +111,7 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 	case listPath:
 		return serveKeys(exchange, operation, query)
 	case changesPath:
-		return serveChanges(exchange, operation, query)
+		return r.serveChanges(exchange, query)
 	case usagePath:
 		return serveUsage(exchange, operation, grant.Tenant)
 	}

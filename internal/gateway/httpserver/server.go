@@ -49,7 +49,7 @@ type Server struct {
 	isSecure bool
 	stopped  chan struct{} // no more connections are accepted
 
-	waiting    waitingTasks
+	waits      *waitTable
 	isDraining atomic.Bool
 	// drainedCount counts the responses that closed their connection because of isDraining.
 	drainedCount atomic.Int64
@@ -57,7 +57,7 @@ type Server struct {
 
 // Start serves a listener of socket.Listen until Shutdown. It serves HTTPS unless tlsConfig is nil.
 func Start(loop *eventloop.Loop, listener net.Listener, tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
-	s := &Server{loop: loop, handler: handler, listener: listener, logger: logger, isSecure: tlsConfig != nil, stopped: make(chan struct{})}
+	s := &Server{loop: loop, handler: handler, listener: listener, logger: logger, isSecure: tlsConfig != nil, stopped: make(chan struct{}), waits: newWaitTable()}
 	go socket.GrowDescriptorTable(maxConnections)
 	s.streams = streamserver.New(loop, s.takeStreamedRequest)
 	s.poller = socket.NewPoller(loop, tlsConfig, s.serveConnection)

@@ -25,7 +25,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	_ = socket.RefuseConnections(s.listener) // Without it, new connections are served until the drain ends.
 	s.isDraining.Store(true)
 	s.streams.Drain()
-	s.waiting.wakeAll()
+	s.waits.endAll()
 	s.waitUntilQuiet(ctx)
 	acceptCtx, cancelAccept := context.WithTimeout(ctx, acceptTimeout)
 	defer cancelAccept()

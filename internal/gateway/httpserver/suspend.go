@@ -7,7 +7,7 @@ import "github.com/corvane/certkv/internal/platform/eventloop"
 type Continuation interface {
 	// StartWait has resume started on the loop once the wait has ended.
 	StartWait(resume eventloop.Work)
-	// FinishRequest sets the response. The exchange has another Task, and no longer the request's header.
+	// FinishRequest sets the response, or calls Suspend again. The exchange has another Task, and no longer the request's header.
 	FinishRequest(exchange *Exchange)
 }
 
@@ -27,10 +27,14 @@ func (e *Exchange) callHandler(headerErr error) (hasResponse bool) {
 	if e.releaseRequestHeader(headerErr != nil); !e.IsSuspended() {
 		return true
 	}
+	e.startSuspension()
+	return false
+}
+
+func (e *Exchange) startSuspension() {
 	e.suspendedFields = append(e.suspendedFields[:0], e.fieldText...)
 	e.releaseMessages()
 	e.continuation.StartWait((*resumedExchange)(e))
-	return false
 }
 
 // resumedExchange is an Exchange whose wait has ended.
@@ -47,6 +51,8 @@ func (resumed *resumedExchange) RunTask(task *eventloop.Task) {
 	e.takeMessages()
 	e.fieldText = append(e.fieldText, e.suspendedFields...)
 	switch continuation.FinishRequest(e); {
+	case e.IsSuspended():
+		e.startSuspension()
 	case e.streamed != nil:
 		e.finishStreamed()
 	case e.IsBatched():

@@ -35,7 +35,8 @@ type Admitter struct {
 	Directory *tenants.Directory
 	Scheduler *admission.Scheduler
 	// LogLimit bounds the log records about single requests.
-	LogLimit *rate.Limiter
+	LogLimit          *rate.Limiter
+	MemoryBudgetBytes int64
 
 	rateLimits     tenants.Table[rateLimit]
 	spools         *spool.Directory
@@ -60,7 +61,7 @@ func StartAdmitter(base *node.Base, factory promauto.Factory, options Options) (
 		return nil, err
 	}
 	a := &Admitter{
-		Base: base, Directory: tenants.Start(base), Scheduler: scheduler,
+		Base: base, Directory: tenants.Start(base), Scheduler: scheduler, MemoryBudgetBytes: options.MemoryBudgetBytes,
 		LogLimit: rate.NewLimiter(maxLoggedPerSecond, maxLoggedRequestBurst),
 		spools:   spools, metrics: metrics, adminLog: newAdminLog(base.Logger), onRetry: options.OnRetry,
 		sampleClocks: options.SampleClocks, samplingLimit: rate.Sometimes{Interval: clockSamplingInterval},

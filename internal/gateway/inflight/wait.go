@@ -19,11 +19,14 @@ func (r *Request) GetWaitEnd(duration time.Duration) time.Time {
 	return r.StartedAt.Add(duration)
 }
 
-// Resume follows a wait for a change. The read continues like a new one, with a new deadline and a new check of its token, except
-// that it is not counted again. key is that of Admit.
-func (r *Request) Resume(key []byte) error {
+// Resume follows a wait for a change. The read continues like a new one, with a new deadline.
+func (r *Request) Resume() {
 	r.StartedAt, r.timing, r.isResumed = time.Now(), timing{}, true
 	r.Deadline, r.hasLateInput = r.StartedAt.Add(limits.AnswerTimeout), true
+}
+
+// Readmit follows Resume. It checks the token again, and does not count against the rate limit. key is that of Admit.
+func (r *Request) Readmit(key []byte) error {
 	if err := r.ConfirmValidity(); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func NewService(admitter *inflight.Admitter, index *indexclient.Client, storage 
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	hub := watch.NewHub(admitter.Loop, index)
+	hub := watch.NewHub(admitter.Loop, index, int(admitter.MemoryBudgetBytes/watch.WatcherBytes))
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "waiting_requests", Help: "Requests that wait for a change."},
 		func() float64 { return float64(hub.CountWatchers()) })
 	return &Service{

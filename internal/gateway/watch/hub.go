@@ -13,8 +13,8 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
-// maxWatcherCount bounds a gateway's watchers. A tenant gets another one only while it has fewer than are free.
-const maxWatcherCount = 250_000
+// WatcherBytes is the memory of a watcher together with its request.
+const WatcherBytes = 4 << 10
 
 // Index is the part of indexclient.Client that a Hub uses.
 type Index interface {
@@ -25,6 +25,8 @@ type Index interface {
 type Hub struct {
 	loop  *eventloop.Loop
 	index Index
+	// A tenant gets another watcher only while it has fewer than are free.
+	maxWatcherCount int
 
 	mutex        sync.Mutex
 	tenants      map[uint64]*tenantWatchers
@@ -61,8 +63,8 @@ type tenantWatchers struct {
 }
 
 // NewHub returns a Hub that does nothing until it has a watcher.
-func NewHub(loop *eventloop.Loop, index Index) *Hub {
-	return &Hub{loop: loop, index: index, tenants: map[uint64]*tenantWatchers{}, pollers: map[uint32]*poller{}}
+func NewHub(loop *eventloop.Loop, index Index, maxWatcherCount int) *Hub {
+	return &Hub{loop: loop, index: index, maxWatcherCount: maxWatcherCount, tenants: map[uint64]*tenantWatchers{}, pollers: map[uint32]*poller{}}
 }
 
 // CountWatchers returns the number of watchers that have not ended.
@@ -97,7 +99,7 @@ func (h *Hub) StartWatcher(keys Keys, groupIDs []uint32, notify func()) (*Watche
 	if tenant == nil {
 		tenant = &tenantWatchers{byKeys: map[Keys]watcherSet{}, prefixCounts: map[int]int{}}
 	}
-	if freeCount := maxWatcherCount - h.watcherCount; tenant.watcherCount >= freeCount {
+	if freeCount := h.maxWatcherCount - h.watcherCount; tenant.watcherCount >= freeCount {
 		return nil, apierror.Errorf(apierror.KindRateLimited, "too_many_waits",
 			"the tenant has %d waiting requests on this gateway, which has room for %d more", tenant.watcherCount, freeCount)
 	}
@@ -179,8 +181,11 @@ func (h *Hub) endWatcher(w *Watcher) {
 	h.watcherCount--
 }
 
-// Stop ends the watcher. A notification may already be on its way.
+// Stop ends the watcher, which may be nil. A notification may already be on its way.
 func (w *Watcher) Stop() {
+	if w == nil {
+		return
+	}
 	w.hub.mutex.Lock()
 	defer w.hub.mutex.Unlock()
 	w.hub.endWatcher(w)

@@ -12,7 +12,10 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
-const groupID = 7
+const (
+	groupID         = 7
+	maxWatcherCount = 100
+)
 
 // fixture is a hub whose polls the test answers.
 type fixture struct {
@@ -26,7 +29,7 @@ type fixture struct {
 func runWithFixture(t *testing.T, run func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t}
-		f.Hub = NewHub(eventloop.NewStepped(), f)
+		f.Hub = NewHub(eventloop.NewStepped(), f, maxWatcherCount)
 		run(f)
 	})
 }
