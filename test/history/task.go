@@ -143,7 +143,7 @@ func (t *task) putPoolValue(ctx context.Context) {
 		poolEntry.Store(t.workload.lastValueID.Add(1))
 	}
 	key := t.tenant.createKey(t.random, "pool")
-	t.writeKey(ctx, Request{Kind: KindPut, Key: key}, t.workload.makeValueByID(valueID))
+	t.writeKey(ctx, Request{Kind: KindPut, Key: key}, t.workload.makePoolValue(valueID))
 	if isKept {
 		t.tenant.addWriteOnceKey(key)
 		return

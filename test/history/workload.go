@@ -108,6 +108,16 @@ func MakeValue(seed, valueID uint64, size int) []byte {
 	return value
 }
 
+// makePoolValue makes every second value large enough for its puts to share one body.
+func (w *Workload) makePoolValue(valueID uint64) []byte {
+	const maxUnsharedSize = 8 << 10
+	value := w.makeValueByID(valueID)
+	if valueID%2 == 0 && len(value) <= maxUnsharedSize {
+		return MakeValue(w.seed, valueID, len(value)+maxUnsharedSize)
+	}
+	return value
+}
+
 // makeValueByID derives the size from valueID too, so that a pool value is the same each time.
 func (w *Workload) makeValueByID(valueID uint64) []byte {
 	random := rand.New(rand.NewPCG(^w.seed, valueID))

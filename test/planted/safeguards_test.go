@@ -40,6 +40,26 @@ var removedSafeguards = []struct {
 		substitution{"control/consensus/term_records.go", "term != committed.Term", "false"},
 	},
 	{
+		"feature level of a gateway's choice", "gateway/storageclient", "TestOnlySmallUploadsAtLevel3GetAChosenPlacement",
+		substitution{"gateway/storageclient/certify.go", "!clusterMap.HasFeatureLevel(release.FeatureLevel3)", "!clusterMap.HasFeatureLevel(release.FeatureLevel2)"},
+	},
+	{
+		"feature level of a logged placement", "control/index", "TestChosenPlacementNeedsLevel3AndReceiptsForItsID",
+		substitution{"control/index/certify.go", "check.IsMapBehind = true", ""},
+	},
+	{
+		"format version before a chosen prefix", "storage/segment", "TestChosenPrefixesOutlastAPowerLossAndAScrub",
+		substitution{"storage/segment/marker.go", "WriteAt(s.encodeMarker(prefixFormatVersion)", "WriteAt(s.encodeMarker(formatVersion)"},
+	},
+	{
+		"whole hash of a larger body", "cluster/body", "TestOnlyThePrefixOfASmallBodyMayDifferFromItsHash",
+		substitution{"cluster/body/ref.go", "if size <= MaxChosenSize && ", "if "},
+	},
+	{
+		"hints of chosen placements", "control/index", "TestSearchByHashFindsChosenPlacementsOfOnlyItsTenant",
+		substitution{"control/index/store/hint.go", "return i.Exists() && ", "return false && "},
+	},
+	{
 		"expiry of a client's deadline", "gateway/writepath", "TestIndexGetsTheClientsDeadline",
 		substitution{"gateway/writepath/client_deadline.go", "min(deadline.ElapsedMs, endMs)", "deadline.ElapsedMs"},
 	},

@@ -74,6 +74,11 @@ var simulatedDefects = []struct {
 		"recent list hides forgotten puts", "", simulation.RecentRepair,
 		substitution{"control/index/state/recent_commits.go", "startFloor < s.recent.completeFloor", "false"},
 	},
+	{"record omits its chosen prefix", "", simulation.CertifiedHeads, omitRecordPrefix},
+	{
+		"reference ignores the chosen prefix", "", simulation.SafeDeletion,
+		substitution{"control/index/store/head.go", "i.Size, i.Placement)", "i.Size, body.PlacedByHash)"},
+	},
 	{
 		"log entries have no checksum", "", simulation.Convergence,
 		substitution{"control/consensus/protocol/ready.go", "n.addOwnChecksums(ready.Entries)", ""},

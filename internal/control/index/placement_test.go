@@ -64,7 +64,7 @@ func TestEqualBytesUnderANewPrefixReplaceTheReference(t *testing.T) {
 
 // findHash returns nil only if the search has covered all that the group owns.
 func (h *harness) findHash(groupID uint32, tenantID uint64, value string) *wire.Head {
-	hash, start, end := body.Sum([]byte(value)), wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID+1, nil)
+	hash, start, end := body.Sum([]byte(value)), wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID, []byte{0xff})
 	response := call(h, h.service.ListKeys, &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: 1, Hash: hash[:]})
 	if len(response.MatchingHead) == 0 {
 		require.NotEmpty(h.t, response.SearchedSpans)

@@ -11,6 +11,8 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -64,8 +66,8 @@ func TestNodesFillInProportionToTheirGroups(t *testing.T) {
 		}
 		chooser.endRound()
 	}
-	for nodeID, node := range chooser.nodes {
-		expected := totalBytes * float64(node.groupCount) / float64(len(clusterMap.PlacementGroups))
+	for nodeID, record := range chooser.nodes {
+		expected := totalBytes * float64(record.groupCount) / float64(len(clusterMap.PlacementGroups))
 		require.InEpsilon(t, expected, byteCounts[nodeID], 0.06, "node %d", nodeID) // Uniform draws miss it by up to 25%.
 	}
 }
@@ -84,4 +86,27 @@ func TestChoiceAvoidsUnhealthyMembersWhileItCan(t *testing.T) {
 	choice := chooser.placeBody(clusterMap, 100)
 	require.False(t, choice.isHealthy)
 	require.Len(t, choice.members, body.Replication.MemberCount)
+}
+
+// Release 33871786 would drop a body with a chosen prefix as damaged.
+func TestOnlySmallUploadsAtLevel3GetAChosenPlacement(t *testing.T) {
+	for _, testCase := range []struct {
+		level                uint32
+		size                 int
+		isReverificationOnly bool
+		isExpectedChosen     bool
+	}{
+		{release.FeatureLevel2, 1, false, false},
+		{release.FeatureLevel3, body.MaxChosenSize, false, true},
+		{release.FeatureLevel3, body.MaxChosenSize + 1, false, false},
+		{release.FeatureLevel3, 1, true, false},
+	} {
+		clusterMap := buildPlacementMap()
+		clusterMap.Epoch, clusterMap.Settings = 1, &wire.Settings{FeatureLevel: testCase.level}
+		c := &Client{Base: &node.Base{Maps: clustermap.NewHolder()}, placements: newPlacementChooser(1, avoidNoNode)}
+		c.Maps.Publish(clusterMap)
+		certification := &Certification{Upload: &Upload{Size: testCase.size}, IsReverificationOnly: testCase.isReverificationOnly}
+		c.placeBody(certification)
+		require.Equal(t, testCase.isExpectedChosen, certification.Placement != body.PlacedByHash, "%+v", testCase)
+	}
 }
