@@ -22,6 +22,7 @@ type AsyncStore interface {
 	StartRead(id body.StorageID, done func(data, pooled []byte))
 	// ReadBatch blocks its caller, but no thread.
 	ReadBatch(ids []body.StorageID, shouldContinue func() bool, visit func(id body.StorageID, data []byte)) (readCount int)
+	GetPosition(id body.StorageID) uint64
 }
 
 // asyncFetch is a request of StartFetch.

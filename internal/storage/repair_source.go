@@ -47,6 +47,9 @@ func (l *sourceLimiter) chargeReads(estimatedBytes, readCount, bodyCount int) {
 
 // fetchForRepair is FetchBodies within the node's budget.
 func (s *Service) fetchForRepair(ctx context.Context, request *wire.FetchBodiesRequest) (*wire.FetchBodiesResponse, Attachments, error) {
+	if request.IsPositionQuery {
+		return &wire.FetchBodiesResponse{Positions: s.listPositions(request.StorageIds)}, Attachments{}, nil
+	}
 	// The wait precedes the lookups, which a deferred request would otherwise repeat.
 	idCount := len(request.StorageIds) / body.StorageIDSize
 	estimatedBytes := s.sourceLimiter.estimateReadCost(idCount)
@@ -78,6 +81,20 @@ func (s *Service) fetchForRepair(ctx context.Context, request *wire.FetchBodiesR
 	s.sourceLimiter.chargeReads(estimatedBytes, readCount, len(attachments.Bodies))
 	s.recordFetch(&attachments, true, startTime)
 	return &wire.FetchBodiesResponse{Sizes: sizes}, attachments, nil
+}
+
+// listPositions returns nil for a store that reads no batches.
+func (s *Service) listPositions(encodedIDs []byte) (positions []uint64) {
+	if s.config.AsyncStore == nil {
+		return nil
+	}
+	work := s.config.CPUThrottle.StartWork()
+	defer work.Pause()
+	for id := range slices.Chunk(encodedIDs, body.StorageIDSize) {
+		positions = append(positions, s.config.AsyncStore.GetPosition(body.StorageID(id)))
+		work.CountStep()
+	}
+	return positions
 }
 
 // admitRepair waits for the budget of a fetch from the placement group of id.

@@ -377,8 +377,10 @@ type FetchBodiesRequest struct {
 	IsRepair bool `protobuf:"varint,2,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	// Empty, or one per storage id, as in StoreItem.
 	CacheTenantIds []uint64 `protobuf:"fixed64,3,rep,packed,name=cache_tenant_ids,json=cacheTenantIds,proto3" json:"cache_tenant_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With is_repair, asks for positions instead of bodies. From feature level 3 on.
+	IsPositionQuery bool `protobuf:"varint,4,opt,name=is_position_query,json=isPositionQuery,proto3" json:"is_position_query,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FetchBodiesRequest) Reset() {
@@ -432,12 +434,21 @@ func (x *FetchBodiesRequest) GetCacheTenantIds() []uint64 {
 	return nil
 }
 
+func (x *FetchBodiesRequest) GetIsPositionQuery() bool {
+	if x != nil {
+		return x.IsPositionQuery
+	}
+	return false
+}
+
 // The attachment is the concatenation of the bodies that were found. The caller verifies them.
 type FetchBodiesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per storage id: SizeAbsent (-1) if the node has no intact copy, and SizeDeferred (-2) if it has one that
 	// it did not send, because the response reached 32 MiB, or a repair exhausted its rate or time.
-	Sizes         []int32 `protobuf:"zigzag32,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Sizes []int32 `protobuf:"zigzag32,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// Empty, or one number per storage id that sorts the node's copies in disk order.
+	Positions     []uint64 `protobuf:"fixed64,2,rep,packed,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +486,13 @@ func (*FetchBodiesResponse) Descriptor() ([]byte, []int) {
 func (x *FetchBodiesResponse) GetSizes() []int32 {
 	if x != nil {
 		return x.Sizes
+	}
+	return nil
+}
+
+func (x *FetchBodiesResponse) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
 	}
 	return nil
 }
@@ -903,14 +921,16 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"a\n" +
 	"\x13StoreBodiesResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.StoreResultR\aresults\x12\x1b\n" +
-	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\"|\n" +
+	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\"\xa8\x01\n" +
 	"\x12FetchBodiesRequest\x12\x1f\n" +
 	"\vstorage_ids\x18\x01 \x01(\fR\n" +
 	"storageIds\x12\x1b\n" +
 	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12(\n" +
-	"\x10cache_tenant_ids\x18\x03 \x03(\x06R\x0ecacheTenantIds\"+\n" +
+	"\x10cache_tenant_ids\x18\x03 \x03(\x06R\x0ecacheTenantIds\x12*\n" +
+	"\x11is_position_query\x18\x04 \x01(\bR\x0fisPositionQuery\"I\n" +
 	"\x13FetchBodiesResponse\x12\x14\n" +
-	"\x05sizes\x18\x01 \x03(\x11R\x05sizes\"S\n" +
+	"\x05sizes\x18\x01 \x03(\x11R\x05sizes\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\x06R\tpositions\"S\n" +
 	"\x11VerifyBodyRequest\x12\x1d\n" +
 	"\n" +
 	"storage_id\x18\x01 \x01(\fR\tstorageId\x12\x1f\n" +

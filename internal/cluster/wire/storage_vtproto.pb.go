@@ -143,6 +143,7 @@ func (m *FetchBodiesRequest) CloneVT() *FetchBodiesRequest {
 	}
 	r := new(FetchBodiesRequest)
 	r.IsRepair = m.IsRepair
+	r.IsPositionQuery = m.IsPositionQuery
 	if rhs := m.StorageIds; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -173,6 +174,11 @@ func (m *FetchBodiesResponse) CloneVT() *FetchBodiesResponse {
 		tmpContainer := make([]int32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Sizes = tmpContainer
+	}
+	if rhs := m.Positions; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Positions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -518,6 +524,9 @@ func (this *FetchBodiesRequest) EqualVT(that *FetchBodiesRequest) bool {
 			return false
 		}
 	}
+	if this.IsPositionQuery != that.IsPositionQuery {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -539,6 +548,15 @@ func (this *FetchBodiesResponse) EqualVT(that *FetchBodiesResponse) bool {
 	}
 	for i, vx := range this.Sizes {
 		vy := that.Sizes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Positions) != len(that.Positions) {
+		return false
+	}
+	for i, vx := range this.Positions {
+		vy := that.Positions[i]
 		if vx != vy {
 			return false
 		}
@@ -1011,6 +1029,16 @@ func (m *FetchBodiesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPositionQuery {
+		i--
+		if m.IsPositionQuery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.CacheTenantIds) > 0 {
 		for iNdEx := len(m.CacheTenantIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1069,6 +1097,15 @@ func (m *FetchBodiesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Positions) > 0 {
+		for iNdEx := len(m.Positions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Positions[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Positions)*8))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Sizes) > 0 {
 		var pksize2 int
@@ -1563,6 +1600,9 @@ func (m *FetchBodiesRequest) SizeVT() (n int) {
 	if len(m.CacheTenantIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CacheTenantIds)*8)) + len(m.CacheTenantIds)*8
 	}
+	if m.IsPositionQuery {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1579,6 +1619,9 @@ func (m *FetchBodiesResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfZigzag(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Positions) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Positions)*8)) + len(m.Positions)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2458,6 +2501,26 @@ func (m *FetchBodiesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CacheTenantIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPositionQuery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPositionQuery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2594,6 +2657,58 @@ func (m *FetchBodiesResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sizes", wireType)
+			}
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Positions = append(m.Positions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Positions) == 0 {
+					m.Positions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Positions = append(m.Positions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Positions", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -4197,6 +4312,26 @@ func (m *FetchBodiesRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) erro
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CacheTenantIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPositionQuery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPositionQuery = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4333,6 +4468,58 @@ func (m *FetchBodiesResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) err
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sizes", wireType)
+			}
+		case 2:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Positions = append(m.Positions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Positions) == 0 {
+					m.Positions = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Positions = append(m.Positions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Positions", wireType)
 			}
 		default:
 			iNdEx = preIndex

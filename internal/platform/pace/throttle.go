@@ -13,6 +13,7 @@ const (
 	// Shorter pauses accumulate, because a sleep takes about a millisecond.
 	minPause           = time.Millisecond
 	stepsPerClockCheck = 16
+	comparisonsPerStep = 64
 	backgroundShare    = 0.25
 )
 
@@ -61,9 +62,9 @@ func (t *Throttle) DivideShare(divisor float64) *Throttle {
 
 // Work is one goroutine's use of a Throttle. The zero Work never pauses.
 type Work struct {
-	throttle   *Throttle
-	sliceStart time.Time
-	stepCount  int
+	throttle                   *Throttle
+	sliceStart                 time.Time
+	stepCount, comparisonCount int
 }
 
 // StartWork begins a computation. Time until the last call of Pause counts as work.
@@ -93,6 +94,13 @@ func (w *Work) CountStep() {
 	w.stepCount++
 	if w.throttle != nil && w.stepCount%stepsPerClockCheck == 0 && w.throttle.now().Sub(w.sliceStart) >= sliceDuration {
 		w.Pause()
+	}
+}
+
+// CountComparison is CountStep for the far shorter steps of a sort.
+func (w *Work) CountComparison() {
+	if w.comparisonCount++; w.comparisonCount%comparisonsPerStep == 0 {
+		w.CountStep()
 	}
 }
 

@@ -57,6 +57,7 @@ func (p *pull) getFailures() (failedSources []uint32, err error) {
 
 // pullChunks stores the bodies that some source supplies. It fails only if ctx ends or the local store fails.
 func (r *Reconciler) pullChunks(ctx context.Context, chunks [][]reference, policy sourcePolicy) (failedSources []uint32, err error) {
+	chunks = r.orderChunksByDisk(ctx, chunks)
 	addBacklog := func(chunk []reference, sign int64) {
 		r.Counters.BacklogBodies.Add(sign * int64(len(chunk)))
 		r.Counters.BacklogBytes.Add(sign * sumSizes(chunk))

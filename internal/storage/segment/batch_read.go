@@ -49,6 +49,12 @@ func (s *Store) ReadBatch(ids []body.StorageID, shouldContinue func() bool, visi
 	return readCount
 }
 
+// GetPosition returns a number that sorts copies in disk order, or 0 if the store has no copy.
+func (s *Store) GetPosition(id body.StorageID) uint64 {
+	stored, _ := s.findCopy(id)
+	return uint64(stored.fileID)<<32 | uint64(stored.offset)
+}
+
 // runContent has the bytes from a run's first record to its last, in a part of pooled. Both are nil after a failure.
 type runContent struct{ content, pooled []byte }
 

@@ -186,3 +186,14 @@ func TestReadBatchStopsBetweenWavesAndOmitsFailedReads(t *testing.T) {
 	require.Less(t, readCount, len(distant))
 	require.Len(t, found, readCount-1)
 }
+
+func TestPositionsFollowTheOrderOfPuts(t *testing.T) {
+	t.Parallel()
+	store, previous := openDirectStore(t, &immediateReader{}), uint64(0)
+	for _, value := range makeBodies(0, 20, 300) {
+		require.Zero(t, store.GetPosition(value.StorageID))
+		require.NoError(t, store.Put([]Body{value}))
+		require.Greater(t, store.GetPosition(value.StorageID), previous)
+		previous = store.GetPosition(value.StorageID)
+	}
+}

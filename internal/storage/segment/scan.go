@@ -11,9 +11,6 @@ import (
 	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
-// comparisonsPerStep keeps the throttle from reading the clock much during a sort.
-const comparisonsPerStep = 64
-
 // maxCollectedEntries is the number of copies after which one pass over the index takes no further segment.
 const maxCollectedEntries = 1 << 17
 
@@ -39,11 +36,8 @@ func (s *Store) collectEntries(isSelected func(fileID uint32) bool) (entries []e
 		s.mutex.RUnlock()
 		work.Pause()
 	}
-	comparisonCount := 0
 	slices.SortFunc(entries, func(a, b entry) int {
-		if comparisonCount++; comparisonCount%comparisonsPerStep == 0 {
-			work.CountStep()
-		}
+		work.CountComparison()
 		return compareLocations(a, b)
 	})
 	return entries

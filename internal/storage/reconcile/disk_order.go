@@ -1,0 +1,76 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/corvane/certkv/internal/cluster/release"
+	"github.com/corvane/certkv/internal/cluster/wire"
+)
+
+// Small bodies that were put together are adjacent on every member's disk, but their ids are not. In a large placement group,
+// a chunk of consecutive ids would need one read for each. So the chunks follow a source's disk, and the new copies do too.
+
+const (
+	// Fewer bodies fill so few chunks that each has many adjacent ones.
+	minOrderedBodyCount = 4096
+	// maxOrderedChunkCount bounds a request to 4 MiB.
+	maxOrderedChunkCount = 128
+	minPositionsTimeout  = 2 * time.Second
+	// The source looks up each body under a throttle.
+	positionsTimeoutPerBody = 30 * time.Microsecond
+)
+
+// orderChunksByDisk returns chunks of the same references. No result of a pull depends on their order.
+func (r *Reconciler) orderChunksByDisk(ctx context.Context, chunks [][]reference) [][]reference {
+	current := r.config.GetMap()
+	if !current.HasFeatureLevel(release.FeatureLevel3) { // An older source would send the bodies.
+		return chunks
+	}
+	var pages [][][]reference // consecutive chunks of one placement group
+	for len(chunks) > 0 {
+		prefix, count := chunks[0][0].id.Prefix(current.PrefixLength), 1
+		for count < min(len(chunks), maxOrderedChunkCount) && prefix.Contains(chunks[count][0].id) {
+			count++
+		}
+		pages, chunks = append(pages, chunks[:count]), chunks[count:]
+	}
+	r.config.Runtime.RunAll(len(pages), maxConcurrentChunks, func(index int) {
+		if references := slices.Concat(pages[index]...); len(references) >= minOrderedBodyCount {
+			pages[index] = splitIntoChunks(r.sortByPosition(ctx, references), current.PrefixLength)
+		}
+	})
+	return slices.Concat(pages...)
+}
+
+// sortByPosition returns references unchanged if the source does not answer.
+func (r *Reconciler) sortByPosition(ctx context.Context, references []reference) []reference {
+	sourceIDs := r.listSources(references[0].id, healthySources, nil)
+	if len(sourceIDs) == 0 {
+		return references
+	}
+	request := &wire.FetchBodiesRequest{StorageIds: concatenateIDs(references), IsRepair: true, IsPositionQuery: true}
+	timeout := minPositionsTimeout + time.Duration(len(references))*positionsTimeoutPerBody
+	response, _, err := r.config.Source.FetchBodies(ctx, sourceIDs[0], request, timeout)
+	if err != nil || len(response.Positions) != len(references) {
+		r.config.Logger.Debug("cannot order a pull", "source_node_id", sourceIDs[0], "error", err)
+		return references
+	}
+	work := r.config.CPUThrottle.StartWork()
+	defer work.Pause()
+	indexes := make([]int, len(references))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int {
+		work.CountComparison()
+		return cmp.Compare(response.Positions[a], response.Positions[b])
+	})
+	sorted := make([]reference, len(references))
+	for rank, index := range indexes {
+		sorted[rank] = references[index]
+	}
+	return sorted
+}
