@@ -5,7 +5,8 @@ Usage: survey_background.py [EVENT...] [NAME=VALUE...]
 
 The events are those of EVENTS, by default all. Each is preceded by its own measurement of the saturation, and prints a RESULT line.
 The event `none` shows what the machine's noise alone does. The names are those of OPTIONS: `load` is the share of the saturation,
-`size` the value size, `keys` the number of stored keys, and `trace=1` adds the nodes' logs and CPU times to the timeline.
+`size` the value size, `keys` the number of stored keys, `groups` that of placement groups,
+and `trace=1` adds the nodes' logs and CPU times to the timeline.
 """
 import contextlib
 import os
@@ -18,7 +19,7 @@ from cluster import map_parallel, require_setup, run_scenario, start_thread, wai
 from stress import MIXED_PROFILE, StressCluster, enter_network_namespace, summarize_rows
 from survey_faults import restart_domain
 
-OPTIONS = {"load": 0.7, "size": 256, "keys": 400_000, "gateways": 1, "trace": 0}
+OPTIONS = {"load": 0.7, "size": 256, "keys": 400_000, "groups": 256, "gateways": 1, "trace": 0}
 OPTIONS.update((name, float(value)) for name, value in (argument.split("=") for argument in sys.argv[1:] if "=" in argument))
 KEY_COUNT, VALUE_SIZE = int(OPTIONS["keys"]), int(OPTIONS["size"])
 DOMAIN_NAMES = ("c3", "s3")
@@ -193,7 +194,7 @@ EVENTS = {"none": measure_noise, "rolling": measure_rolling_restart, "cold": mea
 
 
 def run_survey():
-    with StressCluster(6, 6, int(OPTIONS["gateways"]), init_flags=("--repair-delay", "5s"),
+    with StressCluster(6, 6, int(OPTIONS["gateways"]), init_flags=("--repair-delay", "5s", "--placement-groups", int(OPTIONS["groups"])),
                        node_flags={"g": ["--cache", "256MiB", "--shutdown-delay", "3s"]}) as cluster:
         survey = Survey(cluster)
         if OPTIONS["trace"]:
