@@ -22,4 +22,4 @@ type classCache interface {
 var sizeClasses = [...]struct {
 	maxSize int
 	percent uint64
-}{{MaxSmallSize, 40}, {64 << 10, 40}, {math.MaxInt, 20}}
+}{{MaxSmallSize, 30}, {64 << 10, 25}, {math.MaxInt, 45}}

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/corvane/certkv/internal/cluster/body"
@@ -401,4 +402,20 @@ func TestScrubResumesAtCursor(t *testing.T) {
 	if start := len(bodies) - len(visited); start == 0 || start > 70 || !slices.Equal(visited, getHashes(bodies[start:])) {
 		t.Fatalf("the resumed scan visited %d bodies, expected the files from that of body 70 in disk order", len(visited))
 	}
+}
+
+func TestStatsDivideBodyBytesBySizeClass(t *testing.T) {
+	t.Parallel()
+	options := makeOptions(vfs.NewMem())
+	bodies := []Body{makeBody(1, 100), makeBody(2, 8<<10), makeBody(3, 8<<10+1), makeBody(4, 1<<20+1), makeBody(5, 1<<20+2)}
+	store := openStore(t, options)
+	require.NoError(t, store.Put(append(bodies, bodies[0])))
+	_, err := store.Delete([]body.StorageID{bodies[4].StorageID})
+	require.NoError(t, err)
+	expected := [len(SizeClasses)]int64{0: 100 + 8<<10, 1: 8<<10 + 1, 5: 1<<20 + 1}
+	require.Equal(t, expected, store.Stats().BodyBytesByClass)
+	closeStore(t, store)
+	store = openStore(t, options)
+	defer closeStore(t, store)
+	require.Equal(t, expected, store.Stats().BodyBytesByClass)
 }
