@@ -107,6 +107,8 @@ Each file records one design decision: the problem, every option with its number
 - [write-rounds](write-rounds.md): sending writes in rounds
 - [small-puts](small-puts.md): the CPU of a small put
 - [large-values](large-values.md): the CPU of large values
+- [bulk-bytes](bulk-bytes.md): TLS records without copies, pieces, cache shares and round trips
+- [storage-wakeups](storage-wakeups.md): the wakeups, idle cost and start of a storage node
 - [streaming](streaming.md): streamed gets and spooled uploads
 - [duplicate-puts](duplicate-puts.md): writes without an upload
 - [gateway-affinity](gateway-affinity.md): preferred gateways, so that caches add up
