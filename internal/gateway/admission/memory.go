@@ -31,6 +31,13 @@ func (s *Scheduler) ReserveMemory(request Request, size int) (fairshare.Lease, e
 	return waitForLease(s.memory, request, size, refusal)
 }
 
+var errNoTurn = newOverloadError("the request's stream has too many large responses in progress")
+
+// WaitForTransferTurn returns size bytes of the pool of a stream.
+func WaitForTransferTurn(pool *fairshare.Pool, request Request, size int) (fairshare.Lease, error) {
+	return waitForLease(pool, request, size, errNoTurn)
+}
+
 // waitForLease returns refusal if the wait times out.
 func waitForLease(pool *fairshare.Pool, request Request, size int, refusal error) (lease fairshare.Lease, _ error) {
 	var granted atomic.Pointer[fairshare.Lease]

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/corvane/certkv/internal/encoding/stream"
+	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/gateway/streamserver"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
@@ -107,6 +108,14 @@ func (r *bodyReader) readStreamed(destination []byte) (int, error) {
 		return 0, err
 	}
 	return count, err
+}
+
+// GetSharedOutput implements inflight.MultiplexedInput.
+func (e *Exchange) GetSharedOutput() inflight.SharedOutput {
+	if e.streamed == nil {
+		return nil
+	}
+	return e.streamed
 }
 
 // finishStreamed is finishRequest for a request of a stream.

@@ -84,13 +84,13 @@ func (r *Request) FinishAdmission() (err error) {
 func (r *Request) recordService(outcome Outcome, elapsed time.Duration) {
 	stages := &r.timing.stages
 	if r.hasKey && outcome.Status < http.StatusInternalServerError && stages[StageIndex] > 0 && stages[StageRetry] == 0 {
-		latency := elapsed - r.timing.started - stages[StageReceive]
+		latency := elapsed - r.timing.started - stages[StageReceive] - r.timing.turnWait
 		r.slot.RecordService(latency, outcome.ReceivedBytes+outcome.SentBytes, r.StartedAt.Add(elapsed))
 	}
 }
 
-// GetBacklogTime is that of the request's slot.
-func (r *Request) GetBacklogTime() time.Duration { return r.slot.GetBacklogTime() }
+// GetBacklogTime returns how long a new request like this one would wait for its slot and its turn.
+func (r *Request) GetBacklogTime() time.Duration { return r.slot.GetBacklogTime() + r.timing.turnWait }
 
 func (r *Request) isAdmitted() bool { return r.requestLease.GetSize() > 0 }
 

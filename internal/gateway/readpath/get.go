@@ -68,6 +68,11 @@ func (r *Reader) readValue(head *wire.Head, selected body.Range) (Value, error) 
 		r.service.cache.RecordCurrentBody(r.lookup.IndexKey, r.getCacheHash(head), size)
 	}
 	r.ReleaseBodies()
+	if size > admission.MaxUnreservedBytes {
+		if err := r.request.WaitForTransferTurn(selected.Len()); err != nil {
+			return Value{}, err
+		}
+	}
 	var err error
 	switch {
 	case size > maxUnstreamedBytes: // A Download takes its share piece by piece.

@@ -59,6 +59,8 @@ type chunkState struct {
 	maxWait     time.Duration
 	unreadSince time.Time
 
+	turn         fairshare.Lease
+	turnTimer    *eventloop.Timer
 	transfer     stream.Transfer
 	progressedAt time.Time // of transfer
 	isAnswered   bool      // The first frame of the response is queued.
@@ -248,6 +250,7 @@ func (r *Request) closeAndUnlock() {
 			s.output.AddFrame(stream.Frame{Type: stream.TypeReset, ID: r.Frame.ID})
 		}
 		c.windowLease.Release()
+		c.endTurn()
 		c.body.Reset()
 	}
 	if r.IsSuccessful {

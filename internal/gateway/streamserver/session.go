@@ -24,13 +24,14 @@ const (
 // The reader never waits for a request or for the writer, so a credit or a reset always gets through. The client's
 // input is bounded by its credits, and the output too: a request's credit returns only with the write of its response.
 type session struct {
-	server     *Server
-	connection *socket.PolledConn
-	split      *socket.SplitConn
-	shareID    uint64 // in the server's pools
-	reader     *eventloop.Task
-	input      inputState
-	writerDone eventloop.Event
+	server        *Server
+	connection    *socket.PolledConn
+	split         *socket.SplitConn
+	shareID       uint64 // in the server's pools
+	reader        *eventloop.Task
+	input         inputState
+	writerDone    eventloop.Event
+	transferTurns *fairshare.Pool
 
 	mutex    sync.Mutex
 	writer   *eventloop.Task // nil unless it waits for output
@@ -57,6 +58,7 @@ func newSession(server *Server, connection *socket.PolledConn, shareID uint64) *
 	s := &session{
 		server: server, connection: connection, shareID: shareID, reader: connection.Task, split: connection.Split(),
 		requests: map[uint32]*Request{}, credit: requestCredit, succeededAt: time.Now(), input: inputState{readAt: time.Now()},
+		transferTurns: fairshare.NewPool(transferTurnBytes),
 	}
 	s.output.AddCredit(0, requestCredit)
 	return s

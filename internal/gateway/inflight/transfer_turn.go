@@ -1,0 +1,39 @@
+package inflight
+
+import (
+	"github.com/corvane/certkv/internal/gateway/admission"
+	"github.com/corvane/certkv/internal/platform/fairshare"
+)
+
+// maxTurnBytes is about what a download has in memory at a time.
+const maxTurnBytes = 2 << 20
+
+// MultiplexedInput is an Input whose response may share its connection with others.
+type MultiplexedInput interface {
+	// GetSharedOutput returns nil if it does not.
+	GetSharedOutput() SharedOutput
+}
+
+// SharedOutput is a connection on which large responses take turns.
+type SharedOutput interface {
+	GetTransferTurns() *fairshare.Pool
+	HoldTransferTurn(fairshare.Lease)
+}
+
+// WaitForTransferTurn precedes the reading of a value of size bytes for the response.
+func (r *Request) WaitForTransferTurn(size int) (err error) {
+	input, isMultiplexed := r.Input.(MultiplexedInput)
+	if !isMultiplexed || input.GetSharedOutput() == nil {
+		return nil
+	}
+	output, size := input.GetSharedOutput(), min(size, maxTurnBytes)
+	lease, ok := output.GetTransferTurns().TryAcquire(r.Tenant.ID, int64(size))
+	if !ok {
+		startOffset := r.timing.assigned
+		lease, err = admission.WaitForTransferTurn(output.GetTransferTurns(), r.Describe(), size)
+		r.EndStage(StageQueue)
+		r.timing.turnWait += r.timing.assigned - startOffset
+	}
+	output.HoldTransferTurn(lease)
+	return err
+}
