@@ -18,6 +18,19 @@ type event struct {
 	isUnknown        bool // an attempt got 504 or no reply
 }
 
+// eventLog grows in chunks. One slice would be copied as it grows, which stops all requests for up to 300 ms
+// and then sends them in one burst.
+type eventLog struct{ chunks [][]event }
+
+func (l *eventLog) addEvent(e event) {
+	const chunkLength = 4096
+	if len(l.chunks) == 0 || len(l.chunks[len(l.chunks)-1]) == chunkLength {
+		l.chunks = append(l.chunks, make([]event, 0, chunkLength))
+	}
+	last := &l.chunks[len(l.chunks)-1]
+	*last = append(*last, e)
+}
+
 // checkHistory counts violations of necessary conditions for linearizability, at-most-once writes and refusals without effect.
 func checkHistory(events []event) map[string]int {
 	violations := map[string]int{}

@@ -73,7 +73,7 @@ var (
 	poolLock, intervalLock              sync.Mutex
 	idleConnections                     [16][]*connection
 	interval                            = newInterval()
-	history                             []event
+	history                             eventLog
 	workerJobs                          = make(chan func())
 )
 
@@ -367,7 +367,7 @@ func runOperation(p *profile, kind operationKind, key int64, scheduledTime time.
 	}
 	interval.latencies[name] = append(interval.latencies[name], latency)
 	if p.IsRecorded && kind != kindList {
-		history = append(history, e)
+		history.addEvent(e)
 	}
 	return result
 }
@@ -512,7 +512,8 @@ func runLoad() {
 				time.Sleep(50 * time.Millisecond)
 			}
 			unreadableCount := visitAllKeys(p, kindGet)
-			printJSON(map[string]any{"result": map[string]any{"unreadable_count": unreadableCount, "event_count": len(history), "violations": checkHistory(history)}})
+			events := slices.Concat(history.chunks...)
+			printJSON(map[string]any{"result": map[string]any{"unreadable_count": unreadableCount, "event_count": len(events), "violations": checkHistory(events)}})
 		default:
 			go generateLoad(p)
 		}
