@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 )
 
@@ -40,8 +41,11 @@ type Call struct {
 	tenant     string
 	onProgress func()
 	onSent     func() // reportProgress, bound once
+	isReading  bool   // A signal has been taken, so the response may have bytes without another.
 
-	// The mutex of conn guards these.
+	// The mutex of conn guards these until isEnded is set, and they then belong to the caller. So a call with a small response
+	// takes the mutex only to start. With more, the mutex would limit a stream to about 70,000 requests per second.
+	isEnded               atomic.Bool
 	startedAt, creditedAt time.Time
 	transfer              Transfer
 	response              ReceiveQueue
@@ -58,7 +62,7 @@ func (c *Conn) Start(ctx context.Context, call *Call, request Request) error {
 	if call.signal == nil {
 		call.signal, call.onSent = make(chan struct{}, 1), call.reportProgress
 	}
-	call.ctx = ctx
+	call.ctx, call.isReading = ctx, false
 	now := time.Now()
 	c.mutex.Lock()
 	var err error
@@ -86,6 +90,7 @@ func (c *Conn) openCallLocked(call *Call, request Request, now time.Time) {
 	}
 	call.conn, call.tenant, call.onProgress = c, request.Tenant, request.OnProgress
 	call.startedAt, call.creditedAt, call.isAnswered, call.err = now, now, false, nil
+	call.isEnded.Store(false)
 	rest := request.Body[inlineSize:]
 	call.transfer = Transfer{ID: c.lastID, Data: rest, RemainingBytes: len(rest), OnProgress: call.onSent}
 	c.calls[c.lastID], c.credit, c.usedAt = call, c.credit-1, now
@@ -132,30 +137,38 @@ func (c *Call) endLocked(err error) {
 	} else {
 		delete(conn.openCounts, c.tenant)
 	}
+	c.isEnded.Store(true)
 	if notify(c.signal); conn.isRetired.Load() {
 		conn.retireLocked()
 	}
 }
 
-// waitAndLock returns with the mutex of conn, unless it returns the cause of the context's end.
-func (c *Call) waitAndLock() error {
-	for c.conn.mutex.Lock(); c.response.Len() == 0 && c.err == nil; c.conn.mutex.Lock() {
-		c.conn.mutex.Unlock()
+// waitForInput returns once the response has unread bytes or has ended. In the first case it holds the mutex of conn.
+func (c *Call) waitForInput() (isLocked bool, err error) {
+	for mayHaveInput := c.isReading; !c.isEnded.Load(); mayHaveInput = true {
+		if mayHaveInput {
+			if c.conn.mutex.Lock(); c.response.Len() > 0 {
+				return true, nil
+			}
+			c.conn.mutex.Unlock()
+		}
 		select {
 		case <-c.signal:
+			c.isReading = true
 		case <-c.ctx.Done():
-			return context.Cause(c.ctx)
+			return false, context.Cause(c.ctx)
 		}
 	}
-	return nil
+	return false, nil
 }
 
 // ReadHeader precedes Read, and returns the response's status line and fields.
 func (c *Call) ReadHeader() ([]byte, error) {
-	if err := c.waitAndLock(); err != nil {
+	if isLocked, err := c.waitForInput(); err != nil {
 		return nil, err
+	} else if isLocked {
+		defer c.conn.mutex.Unlock()
 	}
-	defer c.conn.mutex.Unlock()
 	if !c.isAnswered {
 		return nil, c.err
 	}
@@ -166,10 +179,11 @@ func (c *Call) ReadHeader() ([]byte, error) {
 
 // Read returns the response as HTTP/1.1 would carry it, without the header if ReadHeader has taken that.
 func (c *Call) Read(destination []byte) (int, error) {
-	if err := c.waitAndLock(); err != nil {
+	if isLocked, err := c.waitForInput(); err != nil {
 		return 0, err
+	} else if isLocked {
+		defer c.conn.mutex.Unlock()
 	}
-	defer c.conn.mutex.Unlock()
 	if c.response.Len() == 0 {
 		return 0, c.err
 	}
@@ -196,8 +210,10 @@ func (c *Call) Close() error {
 	if c.conn == nil {
 		return nil
 	}
-	c.conn.mutex.Lock()
-	defer c.conn.mutex.Unlock()
+	if !c.isEnded.Load() {
+		c.conn.mutex.Lock()
+		defer c.conn.mutex.Unlock()
+	}
 	if c.err == nil {
 		c.conn.addFrameLocked(Frame{Type: TypeReset, ID: c.transfer.ID})
 		c.endLocked(errCallClosed)
