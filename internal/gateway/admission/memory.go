@@ -31,7 +31,7 @@ func (s *Scheduler) ReserveMemory(request Request, size int) (fairshare.Lease, e
 	return waitForLease(s.memory, request, size, refusal)
 }
 
-var errNoTurn = newOverloadError("the request's stream has too many large responses in progress")
+var errNoTurn = newOverloadError("the request's stream has too many large values in progress")
 
 // WaitForTransferTurn returns size bytes of the pool of a stream.
 func WaitForTransferTurn(pool *fairshare.Pool, request Request, size int) (fairshare.Lease, error) {

@@ -40,6 +40,9 @@ type Receiver struct {
 // ReceiveBody returns the whole body in slices from buffer.Get, with its memory reserved. While it waits for a slow
 // client it holds the memory of one chunk, and the rest is in a temporary file.
 func (r *Request) ReceiveBody(receiver *Receiver) (chunks [][]byte, err error) {
+	if err := r.WaitForTransferTurn(receiver.MaxSize); err != nil {
+		return nil, err
+	}
 	if err := r.ReserveMemory(min(receiver.MaxSize, body.ChunkSize)); err != nil {
 		return nil, err
 	}

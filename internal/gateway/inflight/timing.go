@@ -34,7 +34,7 @@ const (
 type timing struct {
 	assigned time.Duration
 	started  time.Duration // when the request left the backlog
-	turnWait time.Duration // for the other responses of its stream
+	turnWait time.Duration // for the other large values of its stream
 	stages   [stageCount]time.Duration
 }
 

@@ -5,22 +5,22 @@ import (
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
-// maxTurnBytes is about what a download has in memory at a time.
+// maxTurnBytes is about what a transfer has in flight.
 const maxTurnBytes = 2 << 20
 
-// MultiplexedInput is an Input whose response may share its connection with others.
+// MultiplexedInput is an Input that may share its connection with others.
 type MultiplexedInput interface {
 	// GetSharedOutput returns nil if it does not.
 	GetSharedOutput() SharedOutput
 }
 
-// SharedOutput is a connection on which large responses take turns.
+// SharedOutput is a connection on which large values take turns.
 type SharedOutput interface {
 	GetTransferTurns() *fairshare.Pool
 	HoldTransferTurn(fairshare.Lease)
 }
 
-// WaitForTransferTurn precedes the reading of a value of size bytes for the response.
+// WaitForTransferTurn precedes the reading of a value of up to size bytes, from the client or for it.
 func (r *Request) WaitForTransferTurn(size int) (err error) {
 	input, isMultiplexed := r.Input.(MultiplexedInput)
 	if !isMultiplexed || input.GetSharedOutput() == nil {

@@ -211,7 +211,7 @@ func (r *Request) ReadBody(task *eventloop.Task, destination []byte, deadline ti
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	c := r.getChunksLocked()
-	if c.windowBytes == 0 {
+	if c.windowBytes < wideWindowBytes && !c.body.IsComplete {
 		c.windowBytes = narrowWindowBytes
 		if lease, ok := s.server.windowMemory.TryAcquire(s.shareID, wideWindowBytes); ok {
 			c.windowLease, c.windowBytes = lease, wideWindowBytes
@@ -230,6 +230,7 @@ func (r *Request) ReadBody(task *eventloop.Task, destination []byte, deadline ti
 	c.maxWait = max(c.maxWait, now.Sub(c.unreadSince))
 	if r.arrivalTime = now.Add(-c.maxWait); c.body.Len() == 0 && c.body.IsComplete {
 		c.windowLease.Release()
+		c.endTurn()
 		return count, io.EOF
 	}
 	return count, nil

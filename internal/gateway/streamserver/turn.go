@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// transferTurnBytes bounds the large values that are being read and sent for one stream. They share its writer, so
-	// more would each take so long that its client counts as slow, and would then be fetched again in small pieces.
+	// transferTurnBytes bounds the large values in progress on one stream. More would each take so long that
+	// its client counts as slow. That lets yet more start, and makes each cost more.
 	transferTurnBytes = 32 << 20
-	// A turn ends after maxTurnTime, so that a slow link or a caller that does not read keeps no other response from starting.
+	// A turn ends after maxTurnTime, so that a slow link or a caller that does not read keeps no other transfer from starting.
 	maxTurnTime = time.Second
 )
 
