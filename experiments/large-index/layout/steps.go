@@ -97,6 +97,9 @@ func overwriteKeys(db *pebble.DB) {
 		if count%*batchSize == 0 {
 			batch := db.NewBatch()
 			writes.MoveTo(batch)
+			if *usesSingleDelete {
+				batch = convertToSingleDeletes(db, batch)
+			}
 			checkError(batch.Commit(pebble.NoSync))
 			checkError(batch.Close())
 		}
@@ -110,6 +113,21 @@ func overwriteKeys(db *pebble.DB) {
 		writtenBytes += level.TableBytesFlushed + level.TableBytesCompacted
 	}
 	fmt.Printf("overwrite: %.1f µs and %d table bytes each", 1e6*(readCPUSeconds()-startCPU)/float64(*writeCount), writtenBytes/uint64(*writeCount))
+}
+
+// convertToSingleDeletes closes batch.
+func convertToSingleDeletes(db *pebble.DB, batch *pebble.Batch) *pebble.Batch {
+	converted := db.NewBatch()
+	for reader := batch.Reader(); len(reader) > 0; {
+		kind, key, value, _, err := reader.Next()
+		if checkError(err); kind == pebble.InternalKeyKindDelete {
+			checkError(converted.SingleDelete(key, nil))
+		} else {
+			checkError(converted.Set(key, value, nil))
+		}
+	}
+	checkError(batch.Close())
+	return converted
 }
 
 func measureLookups(db *pebble.DB) {
