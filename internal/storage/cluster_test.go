@@ -165,6 +165,9 @@ func (c *testCluster) ListReferences(_ context.Context, nodeIDs []uint32, reques
 		c.now = c.now.Add(timeout)
 		return reconcile.ReplicaResponse{}, errUnreachable
 	}
+	if request.OmitsUnownedKeys && c.groups[lowGroupID].fingerprintKey == nil {
+		return reconcile.ReplicaResponse{}, rpc.Errorf(rpc.CodeInvalid, "release 33871786 does not know omits_unowned_keys")
+	}
 	if group.busyCount > 0 {
 		group.busyCount--
 		return reconcile.ReplicaResponse{}, rpc.Errorf(rpc.CodeBusy, "queue is full")

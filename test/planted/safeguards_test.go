@@ -213,7 +213,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"omission of unowned fingerprints", "storage", "TestFingerprintOfAnUnownedKeyIsNotMissing",
-		substitution{"storage/reconcile/pass.go", "omitsUnownedKeys: true", "omitsUnownedKeys: false"},
+		substitution{"storage/reconcile/pass.go", "omitsUnownedKeys: hasFingerprints}", "omitsUnownedKeys: hasFingerprints && false}"},
 	},
 	{
 		"fingerprint key of a shared scan", "control/index", "TestScanUnderAnotherFingerprintKeyIsNotShared",

@@ -190,7 +190,9 @@ func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epo
 	if len(passes) == 0 {
 		return
 	}
-	query := listQuery{epochFloor: epochFloor, omitsUnownedKeys: true}
+	// Fingerprints show that the cluster has feature level 3. Below it, a replica may refuse the option.
+	hasFingerprints := slices.ContainsFunc(passes, func(current *pass) bool { return len(current.unresolved.keys) > 0 })
+	query := listQuery{epochFloor: epochFloor, omitsUnownedKeys: hasFingerprints}
 	lists, answered := r.listReferences(ctx, passes, query, nil)
 	r.confirmLists(ctx, passes, lists, query, answered)
 	for index, list := range lists {
