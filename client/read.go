@@ -31,6 +31,9 @@ type GetOptions struct {
 	// Wait delays the answer, for up to MaxWait, until the key has another version than IfNotVersion or is absent.
 	// Without IfNotVersion, it waits until the key exists. It is rounded up to whole seconds.
 	Wait time.Duration
+	// CacheTTL lets an edge process answer with a value that was current that long ago, in whole seconds. A gateway
+	// returns the latest.
+	CacheTTL time.Duration
 }
 
 func (o *GetOptions) buildHeader() (http.Header, error) {
@@ -65,6 +68,9 @@ func (c *Client) Get(ctx context.Context, key string, options *GetOptions) (*Ite
 	waitQuery, err := buildWaitQuery(options.Wait)
 	if err != nil {
 		return nil, err
+	}
+	if seconds := int64(options.CacheTTL / time.Second); seconds > 0 {
+		target += "&cache_ttl=" + strconv.FormatInt(seconds, 10)
 	}
 	var item *Item
 	request := &transport.Request{Method: http.MethodGet, Target: target + waitQuery, Header: header, Wait: options.Wait}

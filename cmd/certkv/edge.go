@@ -59,6 +59,8 @@ func runEdge(command *cobra.Command, options *edgeFlags) (err error) {
 	limit := tuning.FindMemoryLimit()
 	limit.BoundHeap()
 	tuning.SetHeadroom(40, 64<<20)
+	tuning.RelaxTimers()
+	go tuning.ScaleProcs(command.Context())
 	options.CacheBytes = limit.SelectSize(options.CacheBytes, 1.0/4, minCacheBytes)
 	options.MemoryBudgetBytes = limit.SelectSize(options.MemoryBudgetBytes, 1.0/8, minBudgetBytes)
 	if budget := cmp.Or(options.MemoryBudgetBytes, edge.DefaultMemoryBudgetBytes); budget < minBudgetBytes {

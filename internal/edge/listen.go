@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/corvane/certkv/internal/platform/socket"
 )
 
 // Listen takes HOST:PORT, unix:PATH, or fd:N for a listening socket that a service manager has passed. Such a socket
@@ -82,7 +84,8 @@ func (l *clientListener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
 		if err == nil {
-			return &clientConn{Conn: connection}, nil
+			wrapped, err := socket.Wrap(connection)
+			return &clientConn{Conn: wrapped}, err
 		} else if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
 			return nil, err
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/corvane/certkv/internal/platform/bootclock"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 	"github.com/corvane/certkv/internal/platform/pace"
+	"github.com/corvane/certkv/internal/platform/socket"
 	"github.com/corvane/certkv/internal/transport"
 )
 
@@ -49,8 +50,22 @@ type Options struct {
 	// Client names the gateways. Its Token is the edge token, or empty.
 	Client                        transport.Config
 	CacheBytes, MemoryBudgetBytes int64
-	transport.HostOptions
-	Logger *slog.Logger
+	MaxGatewayCount               int
+	// SourceIP, unless nil, is the address to dial from.
+	SourceIP net.IP
+	Logger   *slog.Logger
+}
+
+func (o *Options) dialGateway(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: transport.DialTimeout}
+	if o.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: o.SourceIP}
+	}
+	connection, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return socket.Wrap(connection)
 }
 
 // Server serves workerd's protocol and the native tenant API.
@@ -84,8 +99,8 @@ func New(options Options) (_ *Server, err error) {
 		s.metrics.retries.Inc()
 		logLimit.Do(func() { s.logger.Warn("repeating a request", "error", err) })
 	}
-	options.MaxGatewayCount = cmp.Or(options.MaxGatewayCount, DefaultMaxGatewayCount)
-	if s.gateways, err = transport.NewForHost(options.Client, options.HostOptions); err != nil {
+	host := transport.HostOptions{MaxGatewayCount: cmp.Or(options.MaxGatewayCount, DefaultMaxGatewayCount), Dial: options.dialGateway}
+	if s.gateways, err = transport.NewForHost(options.Client, host); err != nil {
 		return nil, err
 	}
 	if options.Client.Token != "" {
@@ -116,8 +131,8 @@ func (s *Server) Serve(ctx context.Context, workerdListener, nativeListener net.
 	return tasks.Wait()
 }
 
-func (s *Server) serveListener(ctx context.Context, socket net.Listener, protocol protocol) error {
-	listener := newClientListener(socket)
+func (s *Server) serveListener(ctx context.Context, bound net.Listener, protocol protocol) error {
+	listener := newClientListener(bound)
 	defer listener.Close()
 	if s.edgeTransport != nil && !isLocal(listener.Addr()) {
 		return fmt.Errorf("the address %s is not a loopback address or a Unix socket; with an edge token, whoever reaches it can act as any tenant", listener.Addr())

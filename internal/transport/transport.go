@@ -20,13 +20,15 @@ import (
 	"github.com/corvane/certkv/internal/encoding/stream"
 )
 
+// DialTimeout bounds the opening of a connection.
+const DialTimeout = 3 * time.Second
+
 const (
 	defaultRetryTimeout = 30 * time.Second
 	// maxRetryTimeout keeps every attempt inside the 60 s for which the cluster remembers an Idempotency-Key.
 	maxRetryTimeout = 50 * time.Second
 	// defaultStallTimeout exceeds the 10 s within which a gateway answers.
 	defaultStallTimeout = 15 * time.Second
-	dialTimeout         = 3 * time.Second
 	initialBackoff      = 25 * time.Millisecond
 	maxBackoff          = time.Second
 	maxIdleConnections  = 256
@@ -123,8 +125,8 @@ type gateways struct {
 type HostOptions struct {
 	// MaxGatewayCount bounds the gateways in use, which are drawn at random. One that fails or lags is replaced.
 	MaxGatewayCount int
-	// SourceIP, unless nil, is the address to dial from.
-	SourceIP net.IP
+	// Dial, unless nil, opens the connections. Its context has no timeout.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // NewForHost is NewWithoutToken for a long-running process, which sends every request over a stream.
@@ -134,8 +136,8 @@ func NewForHost(config Config, options HostOptions) (*Transport, error) {
 		return nil, err
 	}
 	t.streams, t.maxGatewayCount = stream.NewTransport(t.connections, 0), options.MaxGatewayCount
-	if options.SourceIP != nil {
-		t.connections.DialContext = (&net.Dialer{Timeout: dialTimeout, LocalAddr: &net.TCPAddr{IP: options.SourceIP}}).DialContext
+	if options.Dial != nil {
+		t.connections.DialContext = options.Dial
 	}
 	if len(t.endpoints) > options.MaxGatewayCount {
 		for rank, index := range rand.Perm(len(t.endpoints)) {
@@ -174,7 +176,7 @@ func NewWithoutToken(config Config) (*Transport, error) {
 	}
 	t.nextIndex.Store(uint64(rand.Uint32()))
 	t.connections = &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: DialTimeout}).DialContext,
 		TLSClientConfig: config.TLSConfig, TLSHandshakeTimeout: config.StallTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
 	}

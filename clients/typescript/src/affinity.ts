@@ -2,12 +2,36 @@ const POSITION_COUNT = 65_536;
 const RENEWAL_AGE_MS = 10_000;
 const AVOIDANCE_MS = 10_000;
 
+/** The gateways that have failed for some client of a pool. */
+export class GatewayHealth {
+  readonly #avoidedUntilMs = new Map<number, number>();
+
+  /** Lets only one call probe a gateway after its avoidance. */
+  tryUse(endpointIndex: number): boolean {
+    const avoidedUntilMs = this.#avoidedUntilMs.get(endpointIndex);
+    if (avoidedUntilMs === undefined || performance.now() < avoidedUntilMs) {
+      return avoidedUntilMs === undefined;
+    }
+    this.recordAttempt(endpointIndex, true);
+    return true;
+  }
+
+  recordAttempt(endpointIndex: number, isGatewayFault: boolean): void {
+    if (isGatewayFault) {
+      this.#avoidedUntilMs.set(endpointIndex, performance.now() + AVOIDANCE_MS);
+    } else {
+      this.#avoidedUntilMs.delete(endpointIndex);
+    }
+  }
+}
+
 /**
  * Selects a client's gateways. It keeps to one, in the part of the sorted endpoints that the store names for the
  * tenant, so that clients with equal lists share the gateways' caches. No answer depends on it.
  */
 export class GatewaySelector {
   readonly #endpointCount: number;
+  readonly #health: GatewayHealth | undefined;
   /** Spreads clients over their range. */
   readonly #fraction = Math.random();
   #position = Math.floor(this.#fraction * POSITION_COUNT);
@@ -16,12 +40,25 @@ export class GatewaySelector {
   #rank = 0;
   #nextProbeAtMs = 0;
 
-  constructor(endpointCount: number) {
+  constructor(endpointCount: number, health?: GatewayHealth) {
     this.#endpointCount = endpointCount;
+    this.#health = health;
+  }
+
+  /** Skips the gateways that have failed for other clients, unless all have. */
+  chooseFirstRank(): number {
+    const ownRank = this.#chooseOwnRank();
+    for (let offset = 0; this.#health && offset < this.#endpointCount; offset++) {
+      const rank = (ownRank + offset) % this.#endpointCount;
+      if (this.#health.tryUse(this.getEndpointIndex(rank))) {
+        return rank;
+      }
+    }
+    return ownRank;
   }
 
   /** Lets only one call probe the preferred gateway after a failure, since it may still be silent. */
-  chooseFirstRank(): number {
+  #chooseOwnRank(): number {
     if (this.#rank === 0 || performance.now() < this.#nextProbeAtMs) {
       return this.#rank;
     }

@@ -22,16 +22,18 @@ interface QueuedCall {
 /** Sends concurrent attempts to one gateway in batches. It never repeats one that may have taken effect. */
 export class Batcher {
   readonly #endpoint: string;
-  readonly #authorization: string;
+  readonly #credentials: Record<string, string>;
   readonly #fetch: typeof fetch;
   /** This runtime binds I/O to the incoming request that started it. Only calls in one run of microtasks share that request. */
   readonly #isRequestScoped = globalThis.navigator?.userAgent === "Cloudflare-Workers";
   #inFlightCount = 0;
+  /** An edge process has no batches. */
+  #hasBatchRoute = true;
   #unsent: { calls: QueuedCall[]; byteCount: number; createdAtMs: number; timer: ReturnType<typeof setTimeout> } | null = null;
 
-  constructor(endpoint: string, authorization: string, sendRequest: typeof fetch) {
+  constructor(endpoint: string, credentials: Record<string, string>, sendRequest: typeof fetch) {
     this.#endpoint = endpoint;
-    this.#authorization = authorization;
+    this.#credentials = credentials;
     this.#fetch = sendRequest;
   }
 
@@ -45,9 +47,9 @@ export class Batcher {
     if (this.#inFlightCount < MAX_DIRECT_REQUESTS) {
       return this.#countInFlight(sendDirectly);
     }
-    const frame = encodeFrame(target, attempt);
+    const frame = this.#hasBatchRoute && encodeFrame(target, attempt);
     const response = frame && (await new Promise<Response | null>((resolve, reject) => this.#enqueueCall({ frame, signal: attempt.signal, resolve, reject, reportProgress })));
-    return response ?? sendDirectly();
+    return response || sendDirectly();
   }
 
   async #countInFlight<Result>(sendRequest: () => Promise<Result>): Promise<Result> {
@@ -98,11 +100,12 @@ export class Batcher {
     };
     calls.forEach((call, id) => call.signal.addEventListener("abort", () => removeCall(id)));
     try {
-      const headers = { Authorization: this.#authorization, "Content-Type": "application/vnd.certkv.batch" };
+      const headers = { ...this.#credentials, "Content-Type": "application/vnd.certkv.batch" };
       const body = joinFrames(calls.map((call) => call.frame));
       const batch = await this.#fetch(`${this.#endpoint}/v1/batch`, { method: "POST", headers, body, redirect: "manual", signal: controller.signal });
       if (!batch.ok) {
         const failure = await batch.arrayBuffer();
+        this.#hasBatchRoute = batch.headers.get("X-Certkv-Error") !== "path_unknown";
         // Below 500, a proxy may have refused the route or the size.
         return waiting.forEach((call) => call.resolve(batch.status < 500 ? null : new Response(failure, batch)));
       }

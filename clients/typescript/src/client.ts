@@ -1,10 +1,11 @@
+import type { GatewayHealth } from "./affinity.js";
 import { NotModifiedError } from "./errors.js";
 import { MAX_OPERATIONS } from "./frame.js";
 import { computeHash } from "./hash.js";
 import { buildGetHeaders, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Resumption } from "./resume.js";
 import { isAbsence, Transport } from "./transport.js";
-import type { ChangeOptions, ChangePage, ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Usage, Value, WriteOptions, WriteResult } from "./types.js";
+import type { CacheOptions, ChangeOptions, ChangePage, ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
 const MAX_WAIT_SECONDS = 300;
@@ -41,8 +42,9 @@ interface ChangePageJson {
 export class Client {
   readonly #transport: Transport;
 
-  constructor(options: ClientOptions) {
-    this.#transport = new Transport(options);
+  /** Only a Pool passes health. */
+  constructor(options: ClientOptions, health?: GatewayHealth) {
+    this.#transport = new Transport(options, health);
   }
 
   /** Returns the value after checking it against its hash, or a range of it, or null if the key is absent. */
@@ -50,7 +52,7 @@ export class Client {
     const resumption = new Resumption();
     const result = await this.#transport.sendCall<Entry<Metadata> | null | NotModifiedError>({
       method: "GET",
-      target: buildKeyTarget(key, { wait: options.waitSeconds }),
+      target: buildKeyTarget(key, { wait: options.waitSeconds, cache_ttl: options.cacheTtlSeconds }),
       waitSeconds: options.waitSeconds,
       headers: buildGetHeaders(options),
       resumption,
@@ -66,7 +68,7 @@ export class Client {
   }
 
   /** Returns the entries of keys in their order, with null for an absent key. They are not of one instant. Fails if any get does. */
-  async getMany<Metadata = unknown>(keys: readonly string[], options: RequestOptions = {}): Promise<(Entry<Metadata> | null)[]> {
+  async getMany<Metadata = unknown>(keys: readonly string[], options: CacheOptions = {}): Promise<(Entry<Metadata> | null)[]> {
     const entries: (Entry<Metadata> | null)[] = [];
     for (let start = 0; start < keys.length; start += MAX_OPERATIONS) {
       entries.push(...(await Promise.all(keys.slice(start, start + MAX_OPERATIONS).map((key) => this.get<Metadata>(key, options)))));

@@ -18,7 +18,7 @@ const encoder = new TextEncoder();
 /** Returns a frame whose id joinFrames sets, or null if no batch can carry the request. */
 export function encodeFrame(target: string, { method, headers, body }: Attempt): Uint8Array | null {
   let header = `${method} ${target}\r\n`;
-  headers.forEach((value, name) => (header += name === "authorization" ? "" : `${name}: ${value}\r\n`));
+  headers.forEach((value, name) => (header += name === "authorization" || name === "x-tenant-id" ? "" : `${name}: ${value}\r\n`));
   const bodySize = body?.length ?? 0;
   // Runtimes disagree on the encoding of non-ASCII characters in a header.
   if (!/^(GET|HEAD|PUT|DELETE) \/v1\/key\?[\t\r\n -~]*$/.test(header) || header.length > MAX_HEADER_BYTES || bodySize > MAX_BODY_BYTES) {

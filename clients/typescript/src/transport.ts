@@ -1,4 +1,5 @@
 import { GatewaySelector } from "./affinity.js";
+import type { GatewayHealth } from "./affinity.js";
 import { Batcher } from "./batch.js";
 import { DEADLINE_HEADER, DeadlineCache, mayReplaceDeadline, NO_DEADLINE } from "./deadline.js";
 import { ApiError, OutcomeUnknownError, PreconditionFailedError, UnavailableError } from "./errors.js";
@@ -46,7 +47,9 @@ export interface Call<Result> {
 /** Sends calls with retries and gateway failover. */
 export class Transport {
   readonly #endpoints: string[];
-  readonly #authorization: string;
+  /** Authorization, and X-Tenant-Id with an edge token. */
+  readonly #credentials: Record<string, string>;
+  readonly #health: GatewayHealth | undefined;
   readonly #attemptTimeoutMs: number;
   readonly #retryTimeoutMs: number;
   readonly #batchers: Batcher[];
@@ -56,20 +59,24 @@ export class Transport {
   readonly #retryBudget = new RetryBudget();
   readonly #gateways: GatewaySelector;
 
-  constructor(options: ClientOptions) {
-    this.#endpoints = [options.endpoints].flat().map(parseEndpoint).sort();
-    checkRange("endpoint count", this.#endpoints.length, 1, Infinity);
+  constructor(options: ClientOptions, health?: GatewayHealth) {
+    this.#endpoints = parseEndpoints(options.endpoints);
     // Checked here, because the exception of Headers would quote the token.
     if (!/^[!-~]+$/.test(options.token ?? "")) {
       throw new TypeError("token is empty or contains whitespace or non-ASCII characters");
     }
-    this.#authorization = `Bearer ${options.token}`;
+    const { tenantId } = options;
+    if (tenantId !== undefined && !/^[0-9a-f]{16}$/i.test(tenantId)) {
+      throw new TypeError(`tenantId is ${JSON.stringify(tenantId)}; expected 16 hexadecimal digits`);
+    }
+    this.#credentials = { Authorization: `Bearer ${options.token}`, ...(tenantId && { "X-Tenant-Id": tenantId }) };
+    this.#health = health;
     this.#attemptTimeoutMs = checkRange("attemptTimeoutMs", options.attemptTimeoutMs ?? DEFAULT_ATTEMPT_TIMEOUT_MS, 1, MAX_TIMER_MS);
     this.#retryTimeoutMs = checkRange("retryTimeoutMs", options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS, 0, MAX_RETRY_TIMEOUT_MS);
     // Edge runtimes refuse a fetch that is called as a method of another object.
-    this.#batchers = this.#endpoints.map((endpoint) => new Batcher(endpoint, this.#authorization, (input, init) => (options.fetch ?? fetch)(input, init)));
+    this.#batchers = this.#endpoints.map((endpoint) => new Batcher(endpoint, this.#credentials, (input, init) => (options.fetch ?? fetch)(input, init)));
     this.#onRetry = options.onRetry;
-    this.#gateways = new GatewaySelector(this.#endpoints.length);
+    this.#gateways = new GatewaySelector(this.#endpoints.length, health);
   }
 
   async sendCall<Result>(call: Call<Result>): Promise<Result> {
@@ -77,7 +84,7 @@ export class Transport {
     let idempotencyKey = call.headers?.["Idempotency-Key"] ?? null;
     const retryToken = call.retryToken ?? (idempotencyKey === null ? undefined : this.#unknownCalls.findToken(call.target, idempotencyKey));
     // An invalid header value throws here, and not inside an attempt.
-    const headers = new Headers({ ...call.headers, Authorization: this.#authorization });
+    const headers = new Headers({ ...call.headers, ...this.#credentials });
     if (retryToken !== undefined) {
       const identity = decodeRetryToken(retryToken);
       idempotencyKey = identity.idempotencyKey;
@@ -186,13 +193,17 @@ export class Transport {
       timer = setTimeout(abortAttempt, this.#attemptTimeoutMs);
     };
     call.signal?.addEventListener("abort", abortAttempt);
+    const endpointIndex = this.#gateways.getEndpointIndex(rank);
+    let isGatewayFault = true;
     try {
       const attemptHeaders = this.#deadlines.requestRenewal(headers);
       this.#gateways.requestRenewal(attemptHeaders);
       const init: Attempt = { method: call.method, headers: attemptHeaders, body: call.body ?? null, redirect: "manual", signal: controller.signal };
-      const batcher = this.#batchers[this.#gateways.getEndpointIndex(rank)]!;
+      const batcher = this.#batchers[endpointIndex]!;
       const response = await (call.waitSeconds === undefined ? batcher.sendAttempt(call.target, init, reportProgress) : batcher.sendDirectly(call.target, init));
       checkSender(response);
+      // An overload may concern only this tenant.
+      isGatewayFault = response.status >= 500 && response.headers.get("X-Certkv-Error") !== "overloaded";
       this.#deadlines.recordResponse(response.headers);
       this.#gateways.recordResponse(response.headers);
       if (!isTransientStatus(response.status)) {
@@ -208,6 +219,9 @@ export class Transport {
       }
       throw error;
     } finally {
+      if (!call.signal?.aborted) {
+        this.#health?.recordAttempt(endpointIndex, isGatewayFault);
+      }
       clearTimeout(timer);
       call.signal?.removeEventListener("abort", abortAttempt);
     }
@@ -249,6 +263,12 @@ async function readApiError(response: Response): Promise<ApiError> {
   const isStoredResult = response.status === 412 || response.headers.has("X-Result-Stored");
   const ErrorClass = response.status === 412 ? PreconditionFailedError : ApiError;
   return new ErrorClass(response.status, response.headers.get("X-Certkv-Error") ?? FOREIGN_CODE, body?.error?.message ?? response.statusText, response.headers.get("X-Request-Id"), isStoredResult);
+}
+
+export function parseEndpoints(endpoints: ClientOptions["endpoints"]): string[] {
+  const parsed = [endpoints].flat().map(parseEndpoint).sort();
+  checkRange("endpoint count", parsed.length, 1, Infinity);
+  return parsed;
 }
 
 function parseEndpoint(endpoint: string): string {

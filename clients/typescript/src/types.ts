@@ -1,8 +1,10 @@
 export interface ClientOptions {
   /** Base URLs of gateways. The client stays with one until a request to it fails. */
   endpoints: string | readonly string[];
-  /** The tenant's token. */
+  /** The tenant's token, or with tenantId an edge token. */
   token: string;
+  /** The tenant for which an edge token acts: 16 hexadecimal digits. */
+  tenantId?: string;
   /** Limit for one attempt, including its upload. Each part of a value that arrives restarts it. Default 15,000. */
   attemptTimeoutMs?: number;
   /** No attempt starts later than this after the first. Default 30,000; at most 45,000; 0 disables retries. */
@@ -13,12 +15,24 @@ export interface ClientOptions {
   fetch?: typeof fetch;
 }
 
+export interface PoolOptions extends Omit<ClientOptions, "token" | "tenantId"> {
+  /** The token of forTenant. */
+  edgeToken?: string;
+  /** Beyond this many clients, the least recently used one is dropped. Default 50,000. */
+  maxClientCount?: number;
+}
+
 export interface RequestOptions {
   /** Cancels the call. A cancelled write may still take effect. */
   signal?: AbortSignal;
 }
 
-export interface GetOptions extends RequestOptions {
+export interface CacheOptions extends RequestOptions {
+  /** Lets an edge process answer with a value that was current this many whole seconds ago. A gateway returns the latest. */
+  cacheTtlSeconds?: number;
+}
+
+export interface GetOptions extends CacheOptions {
   /** Throws NotModifiedError if the key has this version. */
   ifNotVersion?: string;
   /** Waits up to this long, at most 300, until the key no longer has `ifNotVersion`, or without that until it exists. */

@@ -9,7 +9,7 @@ import { setImmediate as yieldToEventLoop, setTimeout as sleepFor } from "node:t
 import { fileURLToPath } from "node:url";
 
 import { loadJavaScriptFactory, loadNativeFactory, loadWasmFactory } from "../src/hash.js";
-import { Client, NotModifiedError, PreconditionFailedError } from "../src/index.js";
+import { Client, NotModifiedError, Pool, PreconditionFailedError } from "../src/index.js";
 import type { ListOptions } from "../src/index.js";
 
 const BINARY_PATH = fileURLToPath(new URL("../../../../bin/certkv", import.meta.url));
@@ -248,4 +248,17 @@ test("concurrent waits end with a put, which the changes report", async () => {
   await assert.rejects(client.get("key", { ifNotVersion: version, waitSeconds: 1 }), NotModifiedError);
   await client.delete("key");
   assert.deepEqual((await pages.next()).value.changes, [{ key: "key", version, isDeleted: true }]);
+});
+
+test("a pool acts for tenants with an edge token, also in batches", async () => {
+  const callAdmin = async (method: string, path: string, content?: unknown) =>
+    (await fetch(`${cluster.gateways[0]}/v1/admin${path}`, { method, headers: { Authorization: `Bearer ${cluster.admin_token}` }, body: content ? JSON.stringify(content) : null })).json();
+  const pool = new Pool({ endpoints: cluster.gateways, edgeToken: (await callAdmin("POST", "/tokens", { edge: true })).token });
+  const keys = ["a", "b", "c", "d", "e"];
+  await Promise.all([1, 2].map(async () => {
+    const { name, token } = await callAdmin("POST", "/tenants", { name: `pool-${randomUUID().slice(0, 8)}` });
+    const { id } = await callAdmin("GET", `/tenants/${name}`);
+    await Promise.all(keys.map((key) => pool.forTenant(id).put(key, name)));
+    assert.deepEqual(await Promise.all(keys.map((key) => pool.forToken(token).getText(key, { cacheTtlSeconds: 60 }))), keys.map(() => name));
+  }));
 });

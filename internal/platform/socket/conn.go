@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -18,6 +19,18 @@ type Conn struct {
 	queuedSince   eventloop.Instant // set by an Acceptor
 	stallTimeout  time.Duration
 }
+
+// Wrap gives a TCP or Unix connection the system calls of Conn, and sets no option.
+func Wrap(connection net.Conn) (*Conn, error) {
+	raw, err := connection.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return &Conn{Conn: connection, raw: raw}, nil
+}
+
+// SyscallConn implements syscall.Conn.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
 
 func (c *Conn) Read(destination []byte) (int, error) {
 	return c.input.transferSome(syscall.SYS_RECVFROM, destination, c.raw.Read)
