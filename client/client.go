@@ -129,9 +129,6 @@ func (c *Client) GetUsage(ctx context.Context) (*Usage, error) {
 func (c *Client) send(ctx context.Context, request *transport.Request) error {
 	request.IsIdempotent, request.UsesDeadlines, request.MaxResponseBytes = true, true, MaxValueBytes
 	if c.tenantID != "" {
-		if request.Header == nil {
-			request.Header = http.Header{}
-		}
 		request.Header.Set("X-Tenant-Id", c.tenantID)
 	}
 	return c.transport.Send(ctx, request)

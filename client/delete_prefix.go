@@ -67,7 +67,7 @@ func (c *Client) deleteVersions(ctx context.Context, entries []Entry) (deletedCo
 		DeletedCount int64 `json:"deleted_count"`
 	}
 	err = c.send(ctx, &transport.Request{
-		Method: http.MethodPost, Target: "/v1/keys", Header: http.Header{"Content-Type": {"application/json"}}, Body: content,
+		Method: http.MethodPost, Target: "/v1/keys", Header: transport.Header{{Name: "Content-Type", Value: "application/json"}}, Body: content,
 		Decode: func(response *transport.Response) error { return json.Unmarshal(response.Body, &result) },
 	})
 	return result.DeletedCount, err

@@ -36,8 +36,8 @@ type GetOptions struct {
 	CacheTTL time.Duration
 }
 
-func (o *GetOptions) buildHeader() (http.Header, error) {
-	header := http.Header{}
+func (o *GetOptions) buildHeader() (transport.Header, error) {
+	header := transport.Header{}
 	if o.IfNotVersion != 0 {
 		header.Set("If-None-Match", formatETag(o.IfNotVersion))
 	}

@@ -116,14 +116,14 @@ func (o *PutOptions) buildExpiryQuery() (string, error) {
 	return "", nil
 }
 
-func (o *PutOptions) buildHeader() (http.Header, error) {
+func (o *PutOptions) buildHeader() (transport.Header, error) {
 	if !attribute.IsHeaderText(o.ContentType) || !httpguts.ValidHeaderFieldValue(o.IdempotencyKey) {
 		return nil, fmt.Errorf("%w: content type %q or idempotency key %q has a control character or is not UTF-8", ErrInvalid, o.ContentType, o.IdempotencyKey)
 	}
 	if o.IdempotencyKey != "" && textproto.TrimString(o.IdempotencyKey) == "" { // It would arrive as no key.
 		return nil, fmt.Errorf("%w: idempotency key %q is blank", ErrInvalid, o.IdempotencyKey)
 	}
-	header := http.Header{"Idempotency-Key": {cmp.Or(o.IdempotencyKey, attribute.SingleCallKeyPrefix+rand.Text())}}
+	header := transport.Header{{Name: "Idempotency-Key", Value: cmp.Or(o.IdempotencyKey, attribute.SingleCallKeyPrefix+rand.Text())}}
 	if o.ContentType != "" {
 		header.Set("Content-Type", o.ContentType)
 	}

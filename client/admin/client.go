@@ -80,7 +80,7 @@ func (c *Client) send(ctx context.Context, target route, input any, decode func(
 		if err != nil {
 			return err
 		}
-		request.Body, request.Header = encoded, http.Header{"Content-Type": {"application/json"}}
+		request.Body, request.Header = encoded, transport.Header{{Name: "Content-Type", Value: "application/json"}}
 	}
 	signed := *request
 	err := c.transport.Send(ctx, request)

@@ -107,9 +107,10 @@ func (s *Server) findItem(request *getRequest) (item *keycache.Item, isFresh boo
 
 // fetchItem makes a linearizable get. cached may be nil.
 func (s *Server) fetchItem(ctx context.Context, request *getRequest, cached *keycache.Item) (item *keycache.Item, _ source, _ error) {
-	session, header := request.session, http.Header{attribute.RenewConfirmationHeader: headerIsSet}
+	session, header := request.session, make(transport.Header, 0, 3)
+	header.Add(attribute.RenewConfirmationHeader, "1")
 	if cached != nil && cached.Version != 0 {
-		header[attribute.CachedHashHeader] = []string{cached.Hash}
+		header.Add(attribute.CachedHashHeader, cached.Hash)
 	}
 	ticket := s.cache.IssueTicket(s.readClock())
 	response, err := session.send(ctx, &transport.Request{
@@ -180,8 +181,8 @@ func verifyValue(value []byte, hashText string) error {
 }
 
 // parseVersion returns 0 for a response without a version.
-func parseVersion(header http.Header) uint64 {
-	version, _ := strconv.ParseUint(strings.Trim(header.Get("Etag"), `W/"`), 10, 64)
+func parseVersion(header transport.Header) uint64 {
+	version, _ := strconv.ParseUint(strings.Trim(header.Get("ETag"), `W/"`), 10, 64)
 	return version
 }
 
@@ -190,7 +191,7 @@ func (s *Server) confirmToken(ctx context.Context, session *session, key string)
 	sentAt := s.readClock()
 	response, err := session.send(ctx, &transport.Request{
 		Method: http.MethodGet, Target: buildKeyTarget(key), IsIdempotent: true, UsesDeadlines: session.hasWritten.Load(),
-		Header: http.Header{attribute.RenewConfirmationHeader: headerIsSet, "If-None-Match": {"*"}},
+		Header: transport.Header{{Name: attribute.RenewConfirmationHeader, Value: "1"}, {Name: "If-None-Match", Value: "*"}},
 	})
 	if isKeyAbsent(err) {
 		response = transport.FindResponse(err)

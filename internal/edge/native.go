@@ -86,8 +86,8 @@ func serveNative(c *call) error {
 	}
 	request := buildForwardedRequest(c, string(c.Request.Header.RequestURI()))
 	// A gateway ignores the form type of a copy without a deadline, but this process is about to add one.
-	if c.IsPost() && request.Header[httpio.DeadlineHeader] == nil && httpapi.IsFormType(request.Header.Get("Content-Type")) {
-		request.Header.Del("Content-Type")
+	if c.IsPost() && !request.Header.Has(httpio.DeadlineHeader) && httpapi.IsFormType(request.Header.Get("Content-Type")) {
+		request.Header.Remove("Content-Type")
 	}
 	response, err := c.sendWrite(key, request)
 	if err == nil {
@@ -149,7 +149,7 @@ func forwardRead(c *call, key string, request *transport.Request) (*transport.Re
 	if key == "" {
 		return c.sendRead(request)
 	}
-	request.Header[attribute.RenewConfirmationHeader] = headerIsSet
+	request.Header.Set(attribute.RenewConfirmationHeader, "1")
 	request.Decode = func(response *transport.Response) error {
 		if request.Method == http.MethodGet && response.StatusCode == http.StatusOK {
 			return verifyValue(response.Body, response.Header.Get(contentHashHeader))
@@ -200,7 +200,7 @@ func serveNativeGet(c *call, key string, maxAge time.Duration) error {
 
 // buildForwardedRequest leaves the checking of the parameters and headers to the gateway.
 func buildForwardedRequest(c *call, target string) *transport.Request {
-	header := http.Header{}
+	header := transport.Header{}
 	for name, value := range c.Request.Header.All() {
 		if !slices.Contains(hopHeaders, string(name)) {
 			header.Add(string(name), string(value))
@@ -211,9 +211,9 @@ func buildForwardedRequest(c *call, target string) *transport.Request {
 
 func copyResponse(exchange *fasthttp.RequestCtx, response *transport.Response) {
 	exchange.SetStatusCode(response.StatusCode)
-	for name, values := range response.Header {
-		if !slices.Contains(hopHeaders, name) {
-			exchange.Response.Header.Set(name, values[0])
+	for _, field := range response.Header {
+		if !slices.Contains(hopHeaders, field.Name) {
+			exchange.Response.Header.Set(field.Name, field.Value)
 		}
 	}
 	if size, err := strconv.Atoi(response.Header.Get("Content-Length")); err == nil && exchange.IsHead() {

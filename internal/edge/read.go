@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/edge/keycache"
@@ -21,6 +22,7 @@ func (c *call) getItem(key string, maxAge time.Duration) (item *keycache.Item, o
 func (c *call) sendRead(request *transport.Request) (response *transport.Response, err error) {
 	err = c.memory.runRead(c.ctx, func() (err error) {
 		attempt := *request
+		attempt.Header = slices.Clone(request.Header)
 		attempt.IsIdempotent, attempt.ReserveMemory = true, (&download{addMemory: c.memory.add}).reserveMemory
 		response, err = c.session.send(c.ctx, &attempt)
 		return err

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
-	"net/http"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -28,8 +27,6 @@ const (
 )
 
 var (
-	headerIsSet = []string{"1"}
-
 	errTokenMissing = apierror.Errorf(apierror.KindUnauthenticated, "token_missing",
 		"the request has neither a Bearer token in Authorization, nor X-Tenant-Id for an edge process with --token-file")
 )
@@ -45,7 +42,7 @@ type sessionKey struct {
 type session struct {
 	id           uint64 // random
 	transport    *transport.Transport
-	tenantHeader []string // nil if the token selects the tenant
+	tenantHeader string // empty if the token selects the tenant
 	// tenantID is 0 until a gateway has named it, unless the token is the edge token, which opens every tenant.
 	tenantID     atomic.Uint64
 	confirmation atomic.Pointer[confirmation]
@@ -98,7 +95,7 @@ func (s *Server) findSession(header *fasthttp.RequestHeader) (*session, error) {
 func (s *Server) newSession(token string, tenantID uint64) (created *session, err error) {
 	created = &session{id: rand.Uint64()}
 	if tenantID != 0 {
-		created.tenantHeader = []string{strconv.FormatUint(tenantID, 16)}
+		created.tenantHeader = strconv.FormatUint(tenantID, 16)
 	}
 	switch {
 	case token == "":
@@ -126,8 +123,8 @@ func (s *session) getCacheKey(key string) keycache.Key {
 
 // send returns the gateway's response, unless its status is 400 or above.
 func (s *session) send(ctx context.Context, request *transport.Request) (response *transport.Response, err error) {
-	if s.tenantHeader != nil {
-		request.Header[attribute.TenantHeader] = s.tenantHeader
+	if s.tenantHeader != "" {
+		request.Header.Set(attribute.TenantHeader, s.tenantHeader)
 	}
 	request.FailsFast, request.MaxResponseBytes = true, client.MaxValueBytes
 	check := request.Decode
@@ -148,7 +145,7 @@ func (s *session) send(ctx context.Context, request *transport.Request) (respons
 }
 
 // recordConfirmation takes the header of a reply to attribute.RenewConfirmationHeader.
-func (s *session) recordConfirmation(sentAt bootclock.Reading, header http.Header) {
+func (s *session) recordConfirmation(sentAt bootclock.Reading, header transport.Header) {
 	tenantID, idErr := strconv.ParseUint(header.Get(attribute.TenantHeader), 16, 64)
 	milliseconds, durationErr := strconv.ParseUint(header.Get(attribute.ConfirmationHeader), 10, 32)
 	if idErr != nil || durationErr != nil {

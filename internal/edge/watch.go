@@ -126,7 +126,7 @@ func (s *Server) pollChanges(session *session) bool {
 
 // fetchChanges takes an empty cursor to get the first one.
 func fetchChanges(ctx context.Context, session *session, prefix, cursor string) (page client.ChangePage, _ error) {
-	request := &transport.Request{Method: http.MethodGet, Target: changesPath + "?prefix=" + url.QueryEscape(prefix), Header: http.Header{}, IsIdempotent: true}
+	request := &transport.Request{Method: http.MethodGet, Target: changesPath + "?prefix=" + url.QueryEscape(prefix), IsIdempotent: true}
 	if cursor != "" {
 		request.Wait = client.MaxWait
 		request.Target += fmt.Sprintf("&cursor=%s&limit=%d&wait=%.0f", url.QueryEscape(cursor), maxChangeCount, client.MaxWait.Seconds())

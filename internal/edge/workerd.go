@@ -55,7 +55,7 @@ func serveWorkerd(c *call) error {
 		if _, err := c.parseQuery("urlencoded"); err != nil {
 			return err
 		}
-		_, err := c.sendWrite(string(key), &transport.Request{Method: http.MethodDelete, Target: buildKeyTarget(string(key)), Header: http.Header{}})
+		_, err := c.sendWrite(string(key), &transport.Request{Method: http.MethodDelete, Target: buildKeyTarget(string(key))})
 		return err
 	}
 	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "method is %.20q; expected GET, PUT or DELETE", c.Method())
@@ -106,7 +106,7 @@ func serveWorkerdPut(c *call, key string) error {
 	if err := cmp.Or(err, ttlErr, expiresAtErr); err != nil {
 		return err
 	}
-	request := &transport.Request{Method: http.MethodPut, Target: buildKeyTarget(key), Header: http.Header{}}
+	request := &transport.Request{Method: http.MethodPut, Target: buildKeyTarget(key)}
 	if ttlSeconds != 0 { // Workers KV also prefers it.
 		request.Target += "&ttl=" + strconv.FormatInt(ttlSeconds, 10)
 	} else if expiresAt != 0 {
@@ -142,7 +142,7 @@ func serveWorkerdList(c *call) error {
 		return err
 	}
 	parameters := url.Values{"prefix": query["prefix"], "cursor": query["cursor"], "limit": query["key_count_limit"]}
-	response, err := c.sendRead(&transport.Request{Method: http.MethodGet, Target: listPath + "?" + parameters.Encode(), Header: http.Header{}})
+	response, err := c.sendRead(&transport.Request{Method: http.MethodGet, Target: listPath + "?" + parameters.Encode()})
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 // sendWrite sends the call's body with request, which takes effect at most once. key is empty for a write of many keys.
 // A caller's own idempotency key and deadline are kept, so that it can repeat the write through any host.
 func (c *call) sendWrite(key string, request *transport.Request) (response *transport.Response, err error) {
-	session, header := c.session, request.Header
+	session, header := c.session, &request.Header
 	if err := limits.ValidateKeyText("key", []byte(key)); err != nil {
 		return nil, err
 	}
@@ -35,14 +35,14 @@ func (c *call) sendWrite(key string, request *transport.Request) (response *tran
 	if request.Body, err = c.readBody(); err != nil {
 		return nil, err
 	}
-	if request.Method == http.MethodPut && header[contentHashHeader] == nil {
+	if request.Method == http.MethodPut && !header.Has(contentHashHeader) {
 		header.Set(contentHashHeader, body.Sum(request.Body).String())
 	}
 	// A delete by prefix lists again in each attempt, and takes neither header.
 	request.IsIdempotent = key != "" || request.Method != http.MethodDelete
 	if request.IsIdempotent {
-		request.UsesDeadlines = header[httpio.DeadlineHeader] == nil
-		if header[idempotencyKeyHeader] == nil {
+		request.UsesDeadlines = !header.Has(httpio.DeadlineHeader)
+		if !header.Has(idempotencyKeyHeader) {
 			header.Set(idempotencyKeyHeader, attribute.SingleCallKeyPrefix+rand.Text())
 		}
 	}

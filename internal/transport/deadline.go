@@ -43,7 +43,7 @@ func (c *deadlineCache) getDeadline(maxAge time.Duration) string {
 	return noDeadline
 }
 
-func (c *deadlineCache) addRequestHeaders(header http.Header, request *Request) {
+func (c *deadlineCache) addRequestHeaders(header *Header, request *Request) {
 	if request.deadline != "" {
 		header.Set(deadlineHeader, request.deadline)
 	}
@@ -52,7 +52,7 @@ func (c *deadlineCache) addRequestHeaders(header http.Header, request *Request) 
 	}
 }
 
-func (c *deadlineCache) recordResponse(header http.Header) {
+func (c *deadlineCache) recordResponse(header Header) {
 	if text := header.Get(deadlineHeader); text != "" {
 		c.latest.Store(&issuedDeadline{text, time.Now()})
 	}

@@ -1,13 +1,14 @@
 package transport
 
 import (
+	"crypto/rand"
 	"errors"
 	"strings"
 )
 
 // Fork returns a transport for another tenant. It shares everything but the write deadline, the affinity and the retry budget, which are per tenant.
 func (t *Transport) Fork() *Transport {
-	fork := &Transport{gateways: t.gateways, authorization: t.authorization}
+	fork := &Transport{gateways: t.gateways, authorization: t.authorization, shareName: rand.Text()}
 	fork.nextIndex.Store(t.nextIndex.Add(1))
 	return fork
 }
@@ -20,6 +21,6 @@ func (t *Transport) ForkWithToken(token string) (*Transport, error) {
 		return nil, errors.New("token contains a space or a character that is not printable ASCII")
 	}
 	fork := t.Fork()
-	fork.authorization = []string{"Bearer " + token}
+	fork.authorization, fork.shareName = "Bearer "+token, token
 	return fork, nil
 }

@@ -95,7 +95,7 @@ func (l *latency) shouldSkip(now time.Duration) bool {
 
 // recordLatency compares the gateways with their lower median, so that at least half of them stay in use.
 func (t *Transport) recordLatency(gateway *endpoint, sample, now time.Duration) {
-	if len(t.endpoints) == 1 || !gateway.latency.addSample(sample, now) {
+	if !gateway.latency.addSample(sample, now) {
 		return
 	}
 	var medians []time.Duration

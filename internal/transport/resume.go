@@ -12,7 +12,7 @@ type resumption struct {
 	maxLength int       // of any truncated body so far
 }
 
-func (r *resumption) addRequestHeaders(header http.Header) {
+func (r *resumption) addRequestHeaders(header *Header) {
 	if r.truncated != nil {
 		header.Set("Range", fmt.Sprintf("bytes=%d-", len(r.truncated.Body)))
 		header.Set("If-Range", r.truncated.Header.Get("ETag"))

@@ -53,12 +53,15 @@ type Config struct {
 	OnRetry func(error)
 }
 
+// Header has the fields of a request or a response.
+type Header = stream.Header
+
 // Request is one API request.
 type Request struct {
 	Method string
 	// Target is the escaped path and query.
 	Target string
-	Header http.Header
+	Header Header
 	Body   []byte
 	// IsIdempotent permits another attempt after one that may have taken effect. GET and HEAD always are.
 	IsIdempotent bool
@@ -95,19 +98,21 @@ func (r *Request) isWrite() bool { return r.Method != http.MethodGet && r.Method
 // Response is a response that was read to its end.
 type Response struct {
 	StatusCode int
-	Header     http.Header
+	Header     Header
 	Body       []byte
 }
 
 // Transport is safe for concurrent use.
 type Transport struct {
 	*gateways
-	authorization []string
-	preference    affinity.Preference
-	nextIndex     atomic.Uint64
-	deadlines     deadlineCache
-	unknownCalls  unknownCalls
-	retryBudget   retryBudget
+	authorization string
+	// shareName is equal for the forks that share their part of a stream's credit.
+	shareName    string
+	preference   affinity.Preference
+	nextIndex    atomic.Uint64
+	deadlines    deadlineCache
+	unknownCalls unknownCalls
+	retryBudget  retryBudget
 }
 
 // gateways is what the forks of a Transport share.

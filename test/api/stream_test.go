@@ -21,6 +21,7 @@ import (
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/encoding/stream"
+	"github.com/corvane/certkv/test/batchclient"
 	"github.com/corvane/certkv/internal/encoding/stream/streamtest"
 )
 
@@ -40,7 +41,8 @@ func newStreamSender(t *testing.T, base http.RoundTripper, baseURL string) strea
 func (s streamSender) send(token, method, target, content string, headers ...string) response {
 	s.t.Helper()
 	request := newRequest(s.t, token, method, target, content, headers...)
-	received, err := s.transport.Send(request, stream.Exchange{BaseURL: s.baseURL, Target: target, Body: []byte(content)})
+	request.URL.Scheme, request.URL.Host, _ = strings.Cut(s.baseURL, "://")
+	received, err := batchclient.SendOnStream(s.transport, request)
 	require.NoError(s.t, err)
 	defer received.Body.Close()
 	require.Equal(s.t, stream.Protocol, received.Proto)

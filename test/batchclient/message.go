@@ -63,11 +63,12 @@ func appendStrings(destination []byte, texts ...string) []byte {
 
 // DecodeResponse returns the response in frame.
 func DecodeResponse(frame batch.Frame) (*http.Response, error) {
-	response, err := stream.DecodeResponse(frame.Header, io.NopCloser(bytes.NewReader(frame.Body)))
-	if err == nil {
-		response.ContentLength = int64(len(frame.Body))
+	response, err := stream.DecodeResponse(string(frame.Header), io.NopCloser(bytes.NewReader(frame.Body)))
+	if err != nil {
+		return nil, err
 	}
-	return response, err
+	response.ContentLength = int64(len(frame.Body))
+	return convertResponse(response), nil
 }
 
 func newResponse(status int, header http.Header, content []byte) *http.Response {

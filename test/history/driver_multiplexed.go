@@ -1,8 +1,6 @@
 package history
 
 import (
-	"bytes"
-	"io"
 	"net/http"
 	"sync/atomic"
 
@@ -37,17 +35,8 @@ type streamTransport struct {
 }
 
 // RoundTrip implements http.RoundTripper.
-func (t streamTransport) RoundTrip(request *http.Request) (_ *http.Response, err error) {
-	exchange := stream.Exchange{BaseURL: request.URL.Scheme + "://" + request.URL.Host, Target: request.URL.RequestURI()}
-	if request.Body != nil && request.Body != http.NoBody {
-		defer request.Body.Close()
-		if exchange.Body, err = io.ReadAll(request.Body); err != nil {
-			return nil, err
-		}
-		request = request.WithContext(request.Context())
-		request.Body = io.NopCloser(bytes.NewReader(exchange.Body))
-	}
-	response, err := t.Send(request, exchange)
+func (t streamTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := batchclient.SendOnStream(t.Transport, request)
 	if err == nil && response.Proto == stream.Protocol && t.streamedCount != nil {
 		t.streamedCount.Add(1)
 	}

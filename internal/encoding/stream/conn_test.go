@@ -207,12 +207,10 @@ func TestTransportUsesHTTPWhereTheUpgradeFails(t *testing.T) {
 			defer server.Close()
 			transport := stream.NewTransport(&http.Transport{}, 0)
 			for range 3 {
-				request, err := http.NewRequestWithContext(context.Background(), http.MethodGet, server.URL+"/v1/keys/a", nil)
-				require.NoError(t, err)
-				response, err := transport.Send(request, stream.Exchange{BaseURL: server.URL, Target: "/v1/keys/a"})
+				response, err := transport.Send(context.Background(), &stream.Exchange{BaseURL: server.URL, Method: http.MethodGet, Target: "/v1/keys/a"})
 				require.NoError(t, err)
 				require.NoError(t, response.Body.Close())
-				require.Equal(t, "HTTP/1.1", response.Proto)
+				require.Equal(t, "HTTP/1.1", response.Plain.Proto)
 			}
 			require.GreaterOrEqual(t, upgradeCount.Load(), test.upgradeCount)
 		})

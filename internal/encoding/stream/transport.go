@@ -2,22 +2,22 @@ package stream
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"net/textproto"
+	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/net/http/httpguts"
 )
 
-// Transport sends HTTP requests over one stream to each gateway, and over plain HTTP where it gets none. It never
-// repeats a request. Of an httptrace.ClientTrace it calls GotConn, once the request may be on its way.
+// Transport sends HTTP requests over one stream to each gateway, and over plain HTTP where it gets none.
 type Transport struct {
 	base        http.RoundTripper
 	directLimit int32
@@ -44,51 +44,101 @@ func (t *Transport) Close() {
 	}
 }
 
-// Exchange has what an http.Request does not tell about itself.
+// Exchange is one request. If it was streamed, it may be changed and sent again once its response's body is closed.
 type Exchange struct {
 	// The request's URL is BaseURL followed by Target.
-	BaseURL, Target string
-	// Body has the bytes of the request's Body, which is read only over plain HTTP. It must not change until the
-	// response's body is closed.
+	BaseURL, Method, Target string
+	Header                  Header
+	// Body must not change until the response's body is closed.
 	Body []byte
-	// WaitsForCredit and OnProgress are those of Request.
+	// Tenant, WaitsForCredit and OnProgress are those of Request.
+	Tenant         string
 	WaitsForCredit bool
 	OnProgress     func()
+
+	call            Call
+	encodedHeader   []byte
+	isStreamed      bool
+	connectionCount atomic.Int32 // of plain HTTP
+}
+
+// IsStreamed reports whether Send has put the request on a stream.
+func (e *Exchange) IsStreamed() bool { return e.isStreamed }
+
+// CountConnections returns the number of connections that may have carried the request. It can exceed 1, because
+// net/http repeats some requests by itself.
+func (e *Exchange) CountConnections() int {
+	if e.isStreamed {
+		return 1
+	}
+	return int(e.connectionCount.Load())
 }
 
 // Send is like http.RoundTripper. A request that is refused for lack of credit gets the gateway's 503 overloaded.
-func (t *Transport) Send(request *http.Request, exchange Exchange) (*http.Response, error) {
-	if !IsOperation(exchange.Target) {
-		return t.base.RoundTrip(request)
+func (t *Transport) Send(ctx context.Context, e *Exchange) (response Response, err error) {
+	e.isStreamed = false
+	if !IsOperation(e.Target) {
+		return t.sendPlain(ctx, e)
 	}
-	destination := t.getGateway(exchange.BaseURL)
+	destination := t.getGateway(e.BaseURL)
 	if !destination.IsOpen() {
 		requestCount := destination.earlyRequestCount.Add(1)
 		defer destination.earlyRequestCount.Add(-1)
 		if requestCount <= t.directLimit {
-			return t.base.RoundTrip(request)
+			return t.sendPlain(ctx, e)
 		}
 	}
-	header, ok := encodeHeader(request, exchange)
-	if !ok {
-		return t.base.RoundTrip(request)
+	if !e.encodeHeader() {
+		return t.sendPlain(ctx, e)
 	}
-	call, authorization := new(Call), request.Header.Get("Authorization")
-	err := destination.Start(request.Context(), call, Request{
-		Header: header, Body: exchange.Body, Tenant: authorization + request.Header.Get("X-Tenant-Id"), OnProgress: exchange.OnProgress,
-		WaitsForCredit: exchange.WaitsForCredit,
-	}, func() string { return authorization })
-	if errors.Is(err, ErrNoStream) {
-		return t.base.RoundTrip(request)
-	}
-	var response *http.Response
+	err = destination.Start(ctx, &e.call, Request{
+		Header: e.encodedHeader, Body: e.Body, Tenant: e.Tenant, OnProgress: e.OnProgress, WaitsForCredit: e.WaitsForCredit,
+	}, func() string { return e.Header.Get("Authorization") })
 	if err == nil {
-		response, err = receiveResponse(request, call)
+		e.isStreamed = true
+		response, err = e.receiveResponse()
 	}
-	if errors.Is(err, ErrNoCredit) || errors.Is(err, ErrRefused) {
+	switch {
+	case err == nil:
+	case errors.Is(err, ErrNoStream):
+		return t.sendPlain(ctx, e)
+	case errors.Is(err, ErrNoCredit) || errors.Is(err, ErrRefused):
 		return newOverloadResponse(err), nil
 	}
 	return response, err
+}
+
+func (t *Transport) sendPlain(ctx context.Context, e *Exchange) (Response, error) {
+	// net/http sends the header in a write of its own unless it recognizes an in-memory reader.
+	const maxUntrackedBytes = 32 << 10
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { e.connectionCount.Add(1) }})
+	request, err := http.NewRequestWithContext(ctx, e.Method, e.BaseURL+e.Target, http.NoBody)
+	if err != nil {
+		return Response{}, err
+	}
+	request.Header, request.ContentLength = e.Header.BuildMap(), int64(len(e.Body))
+	if len(e.Body) > maxUntrackedBytes && e.OnProgress != nil {
+		request.Body = io.NopCloser(ProgressReader{bytes.NewReader(e.Body), e.OnProgress})
+	} else if len(e.Body) > 0 {
+		request.Body = io.NopCloser(bytes.NewReader(e.Body))
+	}
+	plain, err := t.base.RoundTrip(request) //nolint:bodyclose // The caller closes it.
+	if err != nil {
+		return Response{}, err
+	}
+	return ConvertResponse(plain), nil
+}
+
+// ProgressReader calls OnProgress after each read of Source.
+type ProgressReader struct {
+	Source     io.Reader
+	OnProgress func()
+}
+
+func (r ProgressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.Source.Read(buffer)
+	r.OnProgress()
+	return byteCount, err
 }
 
 func (t *Transport) getGateway(baseURL string) *gateway {
@@ -100,20 +150,19 @@ func (t *Transport) getGateway(baseURL string) *gateway {
 }
 
 // encodeHeader reports false if the header does not fit a frame. Plain HTTP then gives the usual error.
-func encodeHeader(request *http.Request, exchange Exchange) (header []byte, ok bool) {
-	header = appendStrings(make([]byte, 0, 256), request.Method, " ", exchange.Target, "\r\n")
-	for name, values := range request.Header {
-		for _, value := range values {
-			if !httpguts.ValidHeaderFieldValue(value) {
-				return nil, false
-			}
-			header = appendStrings(header, name, ": ", value, "\r\n")
+func (e *Exchange) encodeHeader() bool {
+	header := appendStrings(slices.Grow(e.encodedHeader[:0], 256), e.Method, " ", e.Target, "\r\n")
+	for _, field := range e.Header {
+		if !httpguts.ValidHeaderFieldValue(field.Value) {
+			return false
 		}
+		header = appendStrings(header, field.Name, ": ", field.Value, "\r\n")
 	}
-	if len(exchange.Body) > MaxInlineBytes {
-		header = appendStrings(header, "Content-Length: ", strconv.Itoa(len(exchange.Body)), "\r\n")
+	if len(e.Body) > MaxInlineBytes {
+		header = appendStrings(header, "Content-Length: ", strconv.Itoa(len(e.Body)), "\r\n")
 	}
-	return header, len(header) <= MaxHeaderBytes
+	e.encodedHeader = header
+	return len(header) <= MaxHeaderBytes
 }
 
 func appendStrings(destination []byte, texts ...string) []byte {
@@ -123,46 +172,21 @@ func appendStrings(destination []byte, texts ...string) []byte {
 	return destination
 }
 
-func receiveResponse(request *http.Request, call *Call) (response *http.Response, _ error) {
-	if trace := httptrace.ContextClientTrace(request.Context()); trace != nil && trace.GotConn != nil {
-		trace.GotConn(httptrace.GotConnInfo{})
-	}
-	header, err := call.ReadHeader()
-	if err == nil {
-		response, err = DecodeResponse(header, call)
+func (e *Exchange) receiveResponse() (response Response, _ error) {
+	header, err := e.call.ReadHeader()
+	if err == nil { // Nothing else refers to header.
+		response, err = DecodeResponse(unsafe.String(unsafe.SliceData(header), len(header)), &e.call)
 	}
 	if err != nil {
-		_ = call.Close() // cannot fail
+		_ = e.call.Close() // cannot fail
 	}
 	return response, err
 }
 
-// DecodeResponse returns the response with a frame's header.
-func DecodeResponse(text []byte, body io.ReadCloser) (*http.Response, error) {
-	statusLine, fields, _ := strings.Cut(string(text), "\r\n")
-	statusText, _, _ := strings.Cut(strings.TrimPrefix(statusLine, "HTTP/1.1 "), " ")
-	status, err := strconv.Atoi(statusText)
-	if err != nil {
-		return nil, fmt.Errorf("the response starts with %.100q; expected a status line", statusLine)
-	}
-	lineCount := strings.Count(fields, "\n")
-	header, values := make(http.Header, lineCount), make([]string, 0, lineCount)
-	for line := range strings.SplitSeq(fields, "\r\n") {
-		if name, value, isField := strings.Cut(line, ": "); isField {
-			values = append(values, value)
-			header[textproto.CanonicalMIMEHeaderKey(name)] = values[len(values)-1 : len(values) : len(values)]
-		}
-	}
-	length, _ := strconv.ParseInt(header.Get("Content-Length"), 10, 64) // A response without it has no body.
-	return &http.Response{StatusCode: status, Proto: Protocol, Header: header, ContentLength: length, Body: body}, nil
-}
-
-func newOverloadResponse(cause error) *http.Response {
+func newOverloadResponse(cause error) Response {
 	content := fmt.Appendf(nil, `{"error":{"code":"overloaded","message":%q}}`, cause)
-	return &http.Response{
+	return Response{
 		StatusCode: http.StatusServiceUnavailable, ContentLength: int64(len(content)), Body: io.NopCloser(bytes.NewReader(content)),
-		Header: http.Header{
-			"Content-Type": {"application/json"}, "Retry-After": {"1"}, "X-Certkv": {"1"}, "X-Certkv-Error": {"overloaded"},
-		},
+		Header: Header{{"Content-Type", "application/json"}, {"Retry-After", "1"}, {"X-Certkv", "1"}, {"X-Certkv-Error", "overloaded"}},
 	}
 }

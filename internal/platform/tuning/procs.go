@@ -12,7 +12,7 @@ import (
 const (
 	procsInterval = 100 * time.Millisecond
 	// The count doubles once the process uses growthLoad of it, and halves after shrinkDelay below shrinkLoad.
-	growthLoad  = 0.7
+	growthLoad  = 0.9
 	shrinkLoad  = 0.25
 	shrinkDelay = 2 * time.Second
 )
