@@ -34,6 +34,7 @@ paths:
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
         - $ref: "#/components/parameters/IfRange"
+        - $ref: "#/components/parameters/CacheTTL"
         - $ref: "#/components/parameters/CachedHash"
         - $ref: "#/components/parameters/RenewConfirmation"
       responses:
@@ -140,6 +141,7 @@ paths:
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
         - $ref: "#/components/parameters/IfRange"
+        - $ref: "#/components/parameters/CacheTTL"
         - $ref: "#/components/parameters/CachedHash"
         - $ref: "#/components/parameters/RenewConfirmation"
       responses:
@@ -1121,6 +1123,11 @@ components:
       in: header
       description: Adds X-Affinity, the gateways that the tenant should prefer, to the response. Every tenant route accepts it.
       schema: {type: string, example: "1"}
+    CacheTTL:
+      name: cache_ttl
+      in: query
+      description: The seconds of staleness that an edge process may use. A gateway returns the latest value.
+      schema: {type: integer, minimum: 0}
     CachedHash:
       name: X-Cached-Hash
       in: header

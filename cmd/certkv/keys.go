@@ -93,6 +93,7 @@ func newGetCommand() *cobra.Command {
 	})
 	command.Flags().StringVarP(&path, "output", "o", "", "file to write the value to")
 	command.Flags().Uint64Var(&options.IfNotVersion, "if-not-version", 0, "fail if the key has this version")
+	command.Flags().Var((*timeToLive)(&options.CacheTTL), "cache-ttl", "let an edge process answer with a value that was current this long ago")
 	command.Flags().Var((*timeToLive)(&options.Wait), "wait", "wait this long, up to 5m, until the key exists or no longer has --if-not-version")
 	command.Flags().Var((*byteSize)(&options.Offset), "offset", "first byte to read")
 	command.Flags().Var((*byteSize)(&options.Length), "length", "number of bytes to read (default: the rest)")

@@ -21,8 +21,8 @@ import (
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/encoding/stream"
-	"github.com/corvane/certkv/test/batchclient"
 	"github.com/corvane/certkv/internal/encoding/stream/streamtest"
+	"github.com/corvane/certkv/test/batchclient"
 )
 
 // streamSender has one stream, and fails the test if a request takes another way.

@@ -141,7 +141,7 @@ func TestNativeAPIThroughTheEdgeProcess(t *testing.T) {
 		const key = "a/../b c+d?é"
 		entry, err := local.Put(ctx, key, make([]byte, 3<<20), &client.PutOptions{ContentType: "text/x", Metadata: []byte(`"é"`), TTL: time.Hour})
 		require.NoError(t, err)
-		for _, options := range []*client.GetOptions{nil, nil, {Offset: 5, Length: 7}} {
+		for _, options := range []*client.GetOptions{nil, nil, {CacheTTL: time.Hour}, {Offset: 5, Length: 7}} {
 			expected, err := remote.Get(ctx, key, options)
 			require.NoError(t, err)
 			actual, err := local.Get(ctx, key, options)

@@ -12,7 +12,7 @@ test("in Cloudflare's runtime, calls of different events share no batch", async 
   context.after(() => Object.defineProperty(globalThis, "navigator", original));
   context.mock.timers.enable({ apis: ["setTimeout"] });
   const batches: unknown[] = [];
-  const batcher = new Batcher("http://a.invalid", "", (_, init) => {
+  const batcher = new Batcher("http://a.invalid", {}, (_, init) => {
     if (init?.body) {
       batches.push(new TextDecoder().decode(init.body as Uint8Array).match(/(?<=key=)\w+/g));
     }
@@ -29,7 +29,7 @@ test("in Cloudflare's runtime, calls of different events share no batch", async 
 });
 
 test("a part of a batch's response is progress for the calls that wait", async () => {
-  const batcher = new Batcher("http://a.invalid", "", async (_, init) => (init?.body ? new Response(new Uint8Array(3)) : new Promise<Response>(() => {})));
+  const batcher = new Batcher("http://a.invalid", {}, async (_, init) => (init?.body ? new Response(new Uint8Array(3)) : new Promise<Response>(() => {})));
   let progressCount = 0;
   const calls = [1, 2, 3].map(() => batcher.sendAttempt("/v1/key?key=a", buildAttempt(), () => progressCount++));
   await assert.rejects(calls[2]!, /lacks 1 of its 1 results/);

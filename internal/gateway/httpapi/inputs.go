@@ -41,7 +41,8 @@ var (
 
 func buildKeyRoute(keyParameters ...string) httpio.Route {
 	withExpiry := slices.Concat(keyParameters, []string{"ttl", "expires_at"})
-	withWait := slices.Concat(keyParameters, []string{"wait"})
+	// Only an edge process has a use for cache_ttl. A gateway's answer is within any bound.
+	withWait := slices.Concat(keyParameters, []string{"wait", "cache_ttl"})
 	return httpio.Route{
 		{Method: http.MethodGet, Parameters: withWait, Headers: conditionHeaders},
 		{Method: http.MethodHead, Parameters: withWait, Headers: conditionHeaders},
