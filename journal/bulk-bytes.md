@@ -72,6 +72,20 @@ A simulation ran the real cache at 1 GiB with the workloads' full key counts, an
 Larger shares would put disk reads into the p99 of small gets. A larger frequency sketch, and admission windows from a quarter to 8 times the class, gained under 1%.
 The rest of the gap is probably values that were put and never read, and the frequency that an overwritten key loses. **It is the largest remaining cost per byte.**
 
+## Result
+
+923097db with the new shares, against 33871786, over HTTP, so with all other changes of that time. Both ran at once at a fixed rate on an overloaded host (steal time 4 to 16%), and neither met the latency limits.
+CPU time relative to 33871786; these are not scores. **The target of 1.5 times is missed.**
+
+| | gateway | storage nodes | all servers |
+|---|---|---|---|
+| `mixed`, 16,000 keys, 10,000/s | 0.87, 0.98, 0.91 | 0.86, 0.93, 0.77 | 0.90, 1.03, 0.85 |
+| `large`, 4,000 keys, 4,000/s | 0.90, 0.98, 0.91 | 0.81, 0.88, 0.84 | 0.90, 0.99, 0.93 |
+| `cold`, 3,000 keys, 2,500/s | 0.91, 0.93, 0.90 | 0.88, 0.89, 0.81 | 0.92, 0.95, 0.87 |
+| `writes`, 20,000 keys, 6,000/s | 0.98, 0.95, 0.96 | 0.78, 0.79, 0.77 | 0.95, 0.96, 0.97 |
+
+After three preloads of `cold`, the six storage nodes had 724, 584 and 772 MiB, against 548, 611 and 750. On `large` they had 577 against 522 (one preload).
+
 ## Round trips
 
 A download had two pieces in flight, so 5 MiB took 6.0 round trips of 50 ms. Its window now grows to 8 MiB if two consecutive pieces take 5 ms or more, and arrive within an eighth of that.
