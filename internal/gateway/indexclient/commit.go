@@ -48,7 +48,6 @@ func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time
 }
 
 func (c *Client) sendCommits(commits []*Commit) {
-	c.Loop.Pacing.CountWrites(len(commits))
 	describe := func(item *Commit) (uint32, int) { return item.GroupID, 1 }
 	eventloop.SplitBatch(commits, maxCommandsPerRequest, describe, c.sendCommitRequest)
 }

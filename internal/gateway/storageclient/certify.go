@@ -1,7 +1,6 @@
 package storageclient
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
-	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
@@ -41,42 +39,6 @@ var (
 	errTooFewAnswers    = errors.New("too few members answered; see `certkv status`")
 )
 
-// Upload is a hashed body in memory. The slowest member may need it after its put has been answered.
-type Upload struct {
-	Parts [][]byte // must not be modified
-	// IsPooled is set if Parts go to buffer.Put after their last use.
-	IsPooled bool
-	Size     int
-	Hash     body.Hash
-	// OnUnused, unless nil, is called after the creator's Release, once every storage node has answered.
-	OnUnused func()
-
-	otherUserCount atomic.Int32
-	// mayBeQueued is set after a failed call, whose connection may still read Parts.
-	mayBeQueued atomic.Bool
-}
-
-// Release ends one use of the upload.
-func (u *Upload) Release() {
-	if u.otherUserCount.Add(-1) >= 0 {
-		return
-	}
-	if u.IsPooled && !u.mayBeQueued.Load() {
-		buffer.PutAll(u.Parts)
-	}
-	if u.OnUnused != nil {
-		u.OnUnused()
-	}
-}
-
-// JoinParts returns the body in a slice that stays valid after Release.
-func (u *Upload) JoinParts() []byte {
-	if len(u.Parts) == 1 && !u.IsPooled {
-		return u.Parts[0]
-	}
-	return bytes.Join(u.Parts, nil)
-}
-
 // Certification is what one put remembers from round to round.
 type Certification struct {
 	TenantID uint64
@@ -92,7 +54,8 @@ type Certification struct {
 	// EndsRound is set if the last receipts were also the last ones that their batch of stores waited for.
 	EndsRound bool
 	// holders probably stored the body in an earlier round, and are asked only to verify it again.
-	holders []uint32
+	holders           []uint32
+	isPlacementChosen bool
 	// roundCount is the number of rounds that were cut short to ask a failed member again.
 	roundCount int
 	// firstFullAt is when a full member first refused the body.
@@ -121,9 +84,10 @@ type storeRound struct {
 	storedCount int
 
 	// A round is cold in the CPU cache at each step, so it holds the arrays of its slices.
-	resultArray [body.MaxMemberCount]storeResult
-	targetArray [body.MaxMemberCount]uint32
-	receipts    [body.MaxMemberCount]wire.Receipt
+	resultArray  [body.MaxMemberCount]storeResult
+	targetArray  [body.MaxMemberCount]uint32
+	receipts     [body.MaxMemberCount]wire.Receipt
+	receiptArray [body.MaxMemberCount]*wire.Receipt
 }
 
 // addResult wakes the waiter only for a failure, and for the receipt that completes the round.
@@ -188,7 +152,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 	}
 	pendingCount := c.startStores(round, clusterMap, group.Members, certification.holders)
 
-	receipts, cause := make([]*wire.Receipt, 0, ref.GetRedundancy().DurableCount), errTooFewAnswers
+	receipts, cause := round.receiptArray[:0:ref.GetRedundancy().DurableCount], errTooFewAnswers
 	fullCount := 0
 	var addedIDs []uint32
 	for len(receipts) < cap(receipts) && len(receipts)+pendingCount >= cap(receipts) {
@@ -247,7 +211,7 @@ func (c *Client) placeBody(certification *Certification) placementChoice {
 		return placementChoice{}
 	}
 	choice := c.placements.placeBody(clusterMap, certification.Upload.Size)
-	certification.Placement, certification.holders = choice.placement, nil
+	certification.Placement, certification.isPlacementChosen, certification.holders = choice.placement, true, nil
 	return choice
 }
 
@@ -346,7 +310,9 @@ func (c *Certification) recordResult(result storeResult, newestEpoch uint64) err
 	}
 	switch result.status {
 	case wire.StoreStatus_STORE_STATUS_STORED:
-		c.addHolder(result.nodeID)
+		if !c.isPlacementChosen { // The next round of a chosen placement has other members.
+			c.addHolder(result.nodeID)
+		}
 		return nil
 	case wire.StoreStatus_STORE_STATUS_STALE_EPOCH:
 		c.Epoch = min(result.mapEpoch, newestEpoch)
@@ -363,71 +329,4 @@ func (c *Certification) addHolder(nodeID uint32) {
 	if !slices.Contains(c.holders, nodeID) {
 		c.holders = append(c.holders, nodeID)
 	}
-}
-
-func (c *Client) sendStores(tasks []storeTask) {
-	c.placements.endRound()
-	unsent := new(wire.StoreBodiesRequest) // Two members may answer before the request to the third one starts.
-	c.damage.startRequest(unsent)
-	defer c.damage.finishRequest(unsent)
-	if c.Loop.Pacing.GetWriteInterval() > 0 {
-		counter := new(atomic.Int32)
-		for _, task := range tasks {
-			if task.batchCounter.CompareAndSwap(nil, counter) {
-				counter.Add(1)
-			}
-		}
-	}
-	describe := func(task storeTask) (uint32, int) { return task.nodeID, task.upload.Size + batchItemOverhead }
-	eventloop.SplitBatch(tasks, maxBatchBytes, describe, func(nodeID uint32, tasks []storeTask) { c.sendStoreRequest(rpc.LaneData, nodeID, tasks) })
-}
-
-func (c *Client) sendStoreRequest(lane rpc.Lane, nodeID uint32, tasks []storeTask) {
-	items, attachments := make([]wire.StoreItem, len(tasks)), make([][]byte, 0, len(tasks))
-	request := &wire.StoreBodiesRequest{Items: make([]*wire.StoreItem, len(tasks))}
-	byteCount := 0
-	for index, task := range tasks {
-		item := &items[index]
-		item.StorageId, item.Size, item.Epoch, item.IsReverification = task.ref.StorageID[:], task.ref.Size, task.epoch, task.isReverification
-		if request.Items[index] = item; nodeID == task.cacheNodeID {
-			item.CacheTenantId = task.tenantID
-		}
-		if !task.isReverification {
-			attachments = append(attachments, task.upload.Parts...)
-			byteCount += task.upload.Size
-		}
-	}
-	c.health.StartStore(nodeID, lane, byteCount)
-	c.damage.startRequest(request)
-	if c.Maps.Get().Nodes[c.Identity.NodeID].GetIncarnation() != c.Incarnation {
-		request.UnregisteredIncarnation = c.Incarnation
-	}
-	wire.StoreBodies.On(lane).Start(c.Router.Client, c.Maps.Get().GetTarget(nodeID), request, attachments, storeTimeout, func(response *wire.StoreBodiesResponse, err error) {
-		defer c.damage.finishRequest(request)
-		if err == nil && len(response.Results) != len(tasks) {
-			err = fmt.Errorf("%d results for %d bodies", len(response.Results), len(tasks))
-		}
-		now := time.Now()
-		c.health.FinishStore(nodeID, lane, byteCount, err == nil, now)
-		for index, task := range tasks {
-			result := storeResult{nodeID: nodeID, err: err}
-			if err == nil {
-				result.status, result.signature, result.mapEpoch = response.Results[index].Status, response.Results[index].Signature, response.MapEpoch
-			}
-			if !result.isStored() {
-				c.damage.add(c.Maps.Get().FindPlacementGroup(task.ref.StorageID).Prefix, nodeID)
-			} else if !task.isReverification {
-				c.fullNodes.recordWrite(nodeID, task.upload.Size, task.timing.StartedAt)
-			}
-			if result.status == wire.StoreStatus_STORE_STATUS_FAILED || result.status == wire.StoreStatus_STORE_STATUS_FULL {
-				c.health.AvoidForStores(nodeID, now)
-			}
-			if err != nil {
-				task.upload.mayBeQueued.Store(true)
-			}
-			c.health.RecordStoreResult(&task.timing, nodeID, result.isStored(), now)
-			task.upload.Release()
-			task.addResult(result)
-		}
-	})
 }

@@ -80,6 +80,9 @@ func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err er
 			return nil, err
 		}
 	}
+	if !request.IsBulkPart() { // The workers of a bulk write share messages without waiting for rounds.
+		w.service.Loop.Pacing.CountWrites(1)
+	}
 	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
 		if attempts.IsRetry() && request.ConfirmValidity() != nil {
 			break

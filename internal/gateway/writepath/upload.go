@@ -24,7 +24,7 @@ type Upload = storageclient.Upload
 // NewUpload hashes a value that is in memory already.
 func (w *Writer) NewUpload(data []byte) *Upload {
 	w.request.PrepareToProcess(len(data))
-	return &Upload{Parts: [][]byte{data}, Size: len(data), Hash: body.Sum(data)}
+	return storageclient.NewUpload(data)
 }
 
 // ReadValue reads and hashes source, which gives size bytes or an error. size is negative if it is unknown.

@@ -52,8 +52,11 @@ func (c *Controller) Update(now time.Time) (isPaced bool) {
 	if elapsed := now.Sub(c.windowStart); elapsed >= windowLength {
 		c.windowStart = now
 		c.rate = float64(c.requestCount.Swap(0)) / elapsed.Seconds()
-		c.isPaced.Store(c.trial.update(c.rate, minPacedRate, true, now))
-		c.finishWindow(elapsed, c.IsPaced(), now)
+		c.isPaced.Store(c.trial.update(c.rate, trialLimits{minPacedRate, 0.5}, true, now))
+		previousInterval := c.GetWriteInterval()
+		if c.finishWindow(elapsed, c.IsPaced(), now); c.GetWriteInterval() > previousInterval {
+			c.trial.isOnTrial, c.writeTrial.isOnTrial = true, true
+		}
 	}
 	return c.isPaced.Load()
 }
@@ -66,24 +69,28 @@ func (c *Controller) GetPollInterval() time.Duration {
 	return PollInterval
 }
 
-// rateTrial paces from a minimum rate on, unless that halves the rate.
+// trialLimits say from which rate pacing starts, and which share of that rate it must retain.
+type trialLimits struct{ minRate, minRetainedFraction float64 }
+
+// rateTrial paces from a minimum rate on, unless that slows the callers.
 type rateTrial struct {
 	isPaced      bool
-	unpacedRate  float64 // before the current window, if that is the first paced one
+	isOnTrial    bool    // the current window is the first one with its waits
+	unpacedRate  float64 // of the last window without waits
 	retrialAt    time.Time
 	retrialDelay time.Duration
 }
 
 // update takes the rate of a window. Pacing ends only well below minRate, so that a steady rate does not alternate.
-func (t *rateTrial) update(rate, minRate float64, isPermitted bool, now time.Time) (isPaced bool) {
+func (t *rateTrial) update(rate float64, limits trialLimits, isPermitted bool, now time.Time) (isPaced bool) {
 	switch {
 	case !t.isPaced || !isPermitted:
-		t.unpacedRate, t.isPaced = rate, isPermitted && rate >= minRate && !now.Before(t.retrialAt)
-	case rate < t.unpacedRate/2:
+		t.unpacedRate, t.isOnTrial, t.isPaced = rate, true, isPermitted && rate >= limits.minRate && !now.Before(t.retrialAt)
+	case t.isOnTrial && rate < t.unpacedRate*limits.minRetainedFraction:
 		t.retrialDelay = min(max(2*t.retrialDelay, minRetrialDelay), maxRetrialDelay)
 		t.retrialAt, t.isPaced = now.Add(t.retrialDelay), false
 	default:
-		t.unpacedRate, t.retrialDelay, t.isPaced = 0, 0, rate > minRate*2/3
+		t.isOnTrial, t.retrialDelay, t.isPaced = false, 0, rate > limits.minRate*2/3
 	}
 	return t.isPaced
 }

@@ -20,6 +20,8 @@ const (
 
 	// Writes leave in rounds from this many per second, even if other requests are not paced.
 	minRoundRate = 500
+	// Those rounds end unless they retain this share of the rate, since writers may wait for each reply.
+	minRetainedWriteFraction = 0.75
 	// A gateway sees only its own cores. So each multiple of this many writes per second also counts as one step.
 	scarceWriteRate = 3000
 	// From this many writes per second, rounds are not the longest, because a larger round would delay gets.
@@ -37,11 +39,11 @@ type writeRounds struct {
 	scarcity                   atomic.Int64 // an index of writeIntervals
 	interval                   atomic.Int64 // a time.Duration, or 0 while writes do not wait
 
-	trial        rateTrial
+	writeTrial   rateTrial
 	lateFraction float64 // a moving average
 }
 
-// CountWrites adds to the rate of writes.
+// CountWrites takes writes as they start, so that a new wait does not lower the rate of independent ones.
 func (w *writeRounds) CountWrites(count int) { w.writeCount.Add(int64(count)) }
 
 // RecordWriteLatency takes the time in which a small write was stored and committed.
@@ -90,7 +92,8 @@ func (w *writeRounds) finishWindow(elapsed time.Duration, isPaced bool, now time
 	rate, scarcity := writeCount/elapsed.Seconds(), int(w.scarcity.Load())
 	w.lateFraction += (lateCount/max(writeCount, lateCount, 1) - w.lateFraction) / lateWindowCount
 	// A trial must start from a window whose writes did not wait.
-	hasOwnRounds := w.trial.update(rate, minRoundRate, !isPaced && (w.trial.isPaced || w.GetWriteInterval() == 0), now)
+	isPermitted := !isPaced && (w.writeTrial.isPaced || w.GetWriteInterval() == 0)
+	hasOwnRounds := w.writeTrial.update(rate, trialLimits{minRoundRate, minRetainedWriteFraction}, isPermitted, now)
 	scarcity = min(max(scarcity, int(rate/scarceWriteRate)), len(writeIntervals)-1)
 	if rate >= minShortRoundRate || w.lateFraction > maxLateFraction {
 		scarcity = min(scarcity, len(writeIntervals)-2)

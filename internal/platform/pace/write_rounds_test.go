@@ -82,6 +82,7 @@ func TestOnlyWritesThatRoundsDoNotSlowWaitForThem(t *testing.T) {
 		"few writes":         {300, 300, 0},
 		"independent writes": {1000, 1000, 1},
 		"one writer":         {600, 120, 0},
+		"24 writers":         {2900, 2000, 0},
 		"8 writers":          {4000, 1000, 0},
 	} {
 		const windowCount = 2400
@@ -95,4 +96,14 @@ func TestOnlyWritesThatRoundsDoNotSlowWaitForThem(t *testing.T) {
 		}
 		require.InDelta(t, testCase.expectedFraction, waitingCount/windowCount, 0.02, name)
 	}
+}
+
+func TestLongerRoundsEndIfTheySlowTheWriters(t *testing.T) {
+	c := newRoundClock()
+	for range 3 {
+		require.Equal(t, writeIntervals[0], c.runWindow(1000, 1000))
+	}
+	c.RecordBusyFraction(1)
+	require.Equal(t, writeIntervals[1], c.runWindow(1000, 1000))
+	require.Zero(t, c.runWindow(700, 700))
 }
