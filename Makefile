@@ -108,7 +108,7 @@ generate:
 dist:
 	rm -rf '$(DIST_PATH)'
 	$(GO_BUILD) -o '$(DIST_PATH)/certkv' ./cmd/certkv
-	cp -R --parents $(wildcard CHANGELOG.md LICENSE api docs deploy workloads clients/typescript/README.md) '$(DIST_PATH)/'
+	cp -R --parents $(wildcard CHANGELOG.md LICENSE api docs deploy examples workloads clients/typescript/README.md) '$(DIST_PATH)/'
 	cp scripts/archive-readme.md.in '$(DIST_PATH)/README.md'
 	tar -C '$(DIST_DIRECTORY)' --owner=0 --group=0 -czf '$(DIST_PATH).tar.gz' '$(DIST_NAME)'
 	rm -rf '$(DIST_PATH)'

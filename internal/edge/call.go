@@ -22,12 +22,14 @@ import (
 const (
 	// maxCallCount leaves a tenant fewer calls than it has credit for on one stream.
 	maxCallCount = 5120
+	// Waits last minutes, so they have a limit of their own.
+	maxWaitCount = 8192
 	// stallTimeout ends a transfer to or from a local client that makes no progress.
 	stallTimeout = time.Minute
 )
 
 var errTooManyCalls = apierror.Errorf(apierror.KindUnavailable, "overloaded",
-	"the tenant has its share of the %d calls that the edge process runs at once", maxCallCount)
+	"the tenant has its share of the %d calls or the %d waits that the edge process runs at once", maxCallCount, maxWaitCount)
 
 // call is one request of a local client, in either protocol.
 type call struct {
@@ -38,7 +40,7 @@ type call struct {
 	session *session
 	// path and query are as the client sent them.
 	path, query []byte
-	slots       [2]fairshare.Lease // of the call, and of the gets of a bulk get
+	slots       [2]fairshare.Lease // of the call, and of its wait or the gets of its bulk get
 	memory      reservation
 }
 
@@ -85,11 +87,11 @@ func (c *call) admit() (err error) {
 		return err
 	}
 	c.memory.shareID = c.session.getShareID()
-	return c.takeSlots(&c.slots[0], 1)
+	return c.takeSlots(c.server.slots, &c.slots[0], 1)
 }
 
-func (c *call) takeSlots(destination *fairshare.Lease, count int) error {
-	lease, ok := c.server.slots.TryAcquire(c.memory.shareID, int64(count))
+func (c *call) takeSlots(pool *fairshare.Pool, destination *fairshare.Lease, count int) error {
+	lease, ok := pool.TryAcquire(c.memory.shareID, int64(count))
 	if !ok {
 		return errTooManyCalls
 	}

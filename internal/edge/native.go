@@ -132,6 +132,10 @@ func serveNativeRead(c *call, key string, query url.Values) error {
 	}
 	request := buildForwardedRequest(c, target)
 	if seconds, _ := strconv.ParseUint(query.Get("wait"), 10, 32); seconds > 0 { // The gateway refuses an invalid one.
+		if err := c.takeSlots(c.server.waitSlots, &c.slots[1], 1); err != nil {
+			return err
+		}
+		c.slots[0].Release()
 		ctx, cancel := context.WithCancel(c.ctx)
 		defer cancel()
 		defer context.AfterFunc(c.server.stopping, cancel)()

@@ -73,13 +73,13 @@ type Server struct {
 	logger   *slog.Logger
 	gateways *transport.Transport
 	// edgeTransport is nil without an edge token.
-	edgeTransport *transport.Transport
-	sessions      *otter.Cache[sessionKey, *session]
-	cache         *keycache.Cache
-	slots, memory *fairshare.Pool
-	watchSlots    *semaphore.Weighted
-	metrics       *metrics
-	readClock     func() bootclock.Reading
+	edgeTransport            *transport.Transport
+	sessions                 *otter.Cache[sessionKey, *session]
+	cache                    *keycache.Cache
+	slots, waitSlots, memory *fairshare.Pool
+	watchSlots               *semaphore.Weighted
+	metrics                  *metrics
+	readClock                func() bootclock.Reading
 	// stopping ends when the shutdown starts. That ends the waits, but no other call.
 	stopping      context.Context
 	startStopping context.CancelFunc
@@ -91,7 +91,8 @@ func New(options Options) (_ *Server, err error) {
 		logger: options.Logger, readClock: bootclock.Read, watchSlots: semaphore.NewWeighted(maxWatchCount),
 		sessions: otter.Must(&otter.Options[sessionKey, *session]{MaximumSize: maxSessionCount}),
 		cache:    keycache.New(cmp.Or(options.CacheBytes, DefaultCacheBytes)),
-		slots:    fairshare.NewPool(maxCallCount), memory: fairshare.NewPool(cmp.Or(options.MemoryBudgetBytes, DefaultMemoryBudgetBytes)),
+		slots:    fairshare.NewPool(maxCallCount), waitSlots: fairshare.NewPool(maxWaitCount),
+		memory: fairshare.NewPool(cmp.Or(options.MemoryBudgetBytes, DefaultMemoryBudgetBytes)),
 	}
 	s.metrics = newMetrics(s)
 	logLimit := &rate.Sometimes{Interval: time.Second}

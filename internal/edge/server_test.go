@@ -24,7 +24,7 @@ func TestShutdownFinishesTheCallsInProgressAndEndsTheWaits(t *testing.T) {
 	f.setIntercept(func(request *http.Request, _ *httptest.ResponseRecorder) { <-request.Context().Done() })
 	waited, stopped := make(chan result, 1), make(chan error, 1)
 	go func() { waited <- f.sendRequest("", "GET", f.nativeURL+"/v1/keys/key?wait=300", "") }()
-	waitUntil(t, func() bool { return f.server.slots.GetUsed() == 2 })
+	waitUntil(t, func() bool { return f.server.waitSlots.GetUsed() == 1 && f.server.slots.GetUsed() == 1 })
 	go func() { stopped <- f.stop() }()
 	require.Equal(t, 503, (<-waited).status)
 	require.Equal(t, 200, finishPut().status)

@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	// maxWatchCount and maxCallCount together stay below the credit of one stream.
 	maxWatchCount = 4096
 	// Each request for changes is billed, so it takes the credit of one hit. A watch starts with two: for its cursor
 	// and its first wait.

@@ -37,7 +37,7 @@ func serveWorkerdBulkGet(c *call) error {
 	if err := cmp.Or(keysErr, ageErr); err != nil {
 		return err
 	}
-	if err := c.takeSlots(&c.slots[1], len(keys)); err != nil {
+	if err := c.takeSlots(c.server.slots, &c.slots[1], len(keys)); err != nil {
 		return err
 	}
 	return c.memory.runRead(c.ctx, func() error {

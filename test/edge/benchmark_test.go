@@ -73,6 +73,7 @@ func BenchmarkDistantHost(b *testing.B) {
 	workerdURL, _ := h.startEdge(b, h.StartDelayProxy(roundTrip, "gateway-0"))
 	distant := newBinding(workerdURL)
 	timeGets := func(b *testing.B, target string, size, count int, pause time.Duration) (durations []time.Duration, hitCount int) {
+		defer measureStolenTime(b)()
 		value := history.MakeValue(1, uint64(size), size)
 		require.NoError(b, distant.putValue(tenantID, strings.Split(target, "&")[0], value))
 		for index := range 1 + count {
@@ -137,12 +138,20 @@ func readCPUTime(b *testing.B, pid int) (total time.Duration) {
 	return total
 }
 
-func readStolenTime(b *testing.B) (stolenSeconds, busySeconds float64) {
-	system, err := procfs.NewDefaultFS()
-	require.NoError(b, err)
-	stat, err := system.Stat()
-	require.NoError(b, err)
-	return stat.CPUTotal.Steal, stat.CPUTotal.User + stat.CPUTotal.System + stat.CPUTotal.SoftIRQ + stat.CPUTotal.Steal
+// measureStolenTime returns a function that reports the share of the machine's busy time which its host has withheld.
+func measureStolenTime(b *testing.B) (report func()) {
+	readTimes := func() (stolenSeconds, busySeconds float64) {
+		system, err := procfs.NewDefaultFS()
+		require.NoError(b, err)
+		stat, err := system.Stat()
+		require.NoError(b, err)
+		return stat.CPUTotal.Steal, stat.CPUTotal.User + stat.CPUTotal.System + stat.CPUTotal.SoftIRQ + stat.CPUTotal.Steal
+	}
+	stolenBefore, busyBefore := readTimes()
+	return func() {
+		stolen, busy := readTimes()
+		b.ReportMetric(100*(stolen-stolenBefore)/(busy-busyBefore), "stolen-%")
+	}
 }
 
 // BenchmarkGetCost compares the CPU time of a linearizable get in the edge process and in nginx, in alternating seconds.
@@ -164,10 +173,10 @@ func BenchmarkGetCost(b *testing.B) {
 		return proxies[0].putValue(tenantIDs[key%len(tenantIDs)], fmt.Sprintf(proxies[0].pathFormat, key), values[key])
 	}))
 	keys := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, keyCount-1)
-	for _, rate := range []int{1000, 5000, 20_000} {
+	for _, rate := range []int{1000, 5000, 10_000, 20_000} {
 		b.Run(fmt.Sprint(rate, "_per_second"), func(b *testing.B) {
 			var costs, gatewayCosts [2][]time.Duration
-			stolenBefore, busyBefore := readStolenTime(b)
+			defer measureStolenTime(b)()
 			for slot := range 2 * (1 + slotCount) {
 				proxy := proxies[slot%2]
 				proxyBefore, gatewayBefore := readCPUTime(b, proxy.pid), readCPUTime(b, gateway.PID)
@@ -191,8 +200,6 @@ func BenchmarkGetCost(b *testing.B) {
 				b.ReportMetric(getMean(gatewayCosts[index]), "gateway-behind-"+proxy.name+"-µs")
 			}
 			b.ReportMetric(getMean(costs[0])/getMean(costs[1]), "ratio")
-			stolen, busy := readStolenTime(b)
-			b.ReportMetric(100*(stolen-stolenBefore)/(busy-busyBefore), "stolen-%")
 			b.Logf("edge: %v; nginx: %v", costs[0], costs[1])
 		})
 	}
