@@ -1392,6 +1392,7 @@ components:
         state: {type: string, enum: [active, deleted]}
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
         requests_per_second: {type: integer, format: int64, description: "0 means unlimited."}
+        is_rate_limit_cluster_wide: {type: boolean, description: "requests_per_second applies to all gateways together, not to each."}
         quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
         is_over_quota: {type: boolean}
         usage: {$ref: "#/components/schemas/Usage"}
@@ -1436,6 +1437,7 @@ components:
       properties:
         title: {type: string, maxLength: 512, description: The title of its Workers KV namespace.}
         requests_per_second: {type: integer, format: int64, description: "0 means unlimited."}
+        is_rate_limit_cluster_wide: {type: boolean, description: "requests_per_second applies to all gateways together, not to each."}
         quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
     CreateTokenRequest:
       type: object

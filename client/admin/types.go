@@ -214,6 +214,8 @@ type Tenant struct {
 	RequestsPerSecond uint32  `json:"requests_per_second"` // 0 means unlimited
 	QuotaBytes        uint64  `json:"quota_bytes"`         // 0 means unlimited
 	IsOverQuota       bool    `json:"is_over_quota"`
+	// IsRateLimitClusterWide applies RequestsPerSecond to all gateways together, not to each.
+	IsRateLimitClusterWide bool `json:"is_rate_limit_cluster_wide"`
 	// Usage is set only by GET /tenants/{name}, and only if every index group answered.
 	Usage *Usage `json:"usage,omitempty"`
 	// RetentionRemaining is the time until a deleted tenant's data is purged.
@@ -233,9 +235,10 @@ type TenantList struct {
 
 // UpdateTenantRequest is the body of PATCH /tenants/{name}. Nil fields stay unchanged.
 type UpdateTenantRequest struct {
-	Title             *string `json:"title,omitempty"`
-	RequestsPerSecond *uint32 `json:"requests_per_second,omitempty"`
-	QuotaBytes        *uint64 `json:"quota_bytes,omitempty"`
+	Title                  *string `json:"title,omitempty"`
+	RequestsPerSecond      *uint32 `json:"requests_per_second,omitempty"`
+	IsRateLimitClusterWide *bool   `json:"is_rate_limit_cluster_wide,omitempty"`
+	QuotaBytes             *uint64 `json:"quota_bytes,omitempty"`
 }
 
 // CreateTokenRequest is the body of POST /tenants/{name}/tokens, and of POST /tokens, where ReadOnly makes a monitoring token.

@@ -34,19 +34,22 @@ func newTenantsCommand() *cobra.Command {
 
 func newTenantSetCommand() *cobra.Command {
 	var requestsPerSecond uint32
+	var isClusterWide bool
 	var quota byteSize
 	var title string
 	command := newAdminCommand("set NAME", "Change a tenant's limits or title", expectArguments(1, 1), func(call *adminCall) error {
 		return show(call, display.AddTenant)(call.client.UpdateTenant(call.ctx, call.arguments[0], admin.UpdateTenantRequest{
-			RequestsPerSecond: selectIfChanged(call.command, "rate-limit", requestsPerSecond),
-			QuotaBytes:        selectIfChanged(call.command, "quota", uint64(quota)),
-			Title:             selectIfChanged(call.command, "title", title),
+			RequestsPerSecond:      selectIfChanged(call.command, "rate-limit", requestsPerSecond),
+			IsRateLimitClusterWide: selectIfChanged(call.command, "cluster-wide", isClusterWide),
+			QuotaBytes:             selectIfChanged(call.command, "quota", uint64(quota)),
+			Title:                  selectIfChanged(call.command, "title", title),
 		}))
 	})
 	command.Flags().Uint32Var(&requestsPerSecond, "rate-limit", 0, "requests per second; 0 means unlimited")
+	command.Flags().BoolVar(&isClusterWide, "cluster-wide", false, "apply the rate limit to all gateways together, not to each")
 	command.Flags().Var(&quota, "quota", "total size of keys, values and metadata, such as 10GiB; 0 means unlimited")
 	command.Flags().StringVar(&title, "title", "", "title of its Workers KV namespace")
-	command.MarkFlagsOneRequired("rate-limit", "quota", "title")
+	command.MarkFlagsOneRequired("rate-limit", "cluster-wide", "quota", "title")
 	return command
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	adminapi "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/ratelimit"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/admin"
@@ -33,6 +34,8 @@ type leader struct {
 	term     uint64
 	ended    <-chan struct{}
 	proposer *proposer
+
+	rateLimits ratelimit.Ledger
 }
 
 // leadWhenElected runs a leader for each term in which the local replica leads the root group.

@@ -237,6 +237,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.Register.Handle(server, n.registerNode)
 	wire.Heartbeat.Handle(server, n.receiveHeartbeat)
 	wire.ReportRequests.Handle(server, n.receiveRequestReport)
+	wire.ShareRateLimits.Handle(server, n.shareRateLimits)
 	wire.CallAdmin.Handle(server, n.callAdmin)
 	wire.RecordLoss.Handle(server, n.recordLoss)
 	wire.RequestScrub.Handle(server, n.requestScrub)

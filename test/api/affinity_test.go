@@ -21,4 +21,6 @@ func TestGatewayIssuesAffinityOnRequest(t *testing.T) {
 
 	callAdmin(t, 200, "PATCH", "/tenants/"+tenant.Name, `{"requests_per_second": 1000}`)
 	require.Eventually(t, func() bool { return requestRange(tenant.Token) == affinity.AllGateways }, waitTimeout, pollInterval)
+	callAdmin(t, 200, "PATCH", "/tenants/"+tenant.Name, `{"is_rate_limit_cluster_wide": true}`)
+	require.Eventually(t, func() bool { return requestRange(tenant.Token) != affinity.AllGateways }, waitTimeout, pollInterval)
 }

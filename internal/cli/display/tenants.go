@@ -19,8 +19,15 @@ func AddCreatedTenant(table *Table, tenant *admin.CreateTenantResponse) {
 func AddTenants(table *Table, list *admin.TenantList) {
 	table.AddRow("NAME", "STATE", "TOKENS", "QUOTA", "RATE LIMIT")
 	for _, tenant := range list.Tenants {
-		table.AddRow(tenant.Name, describeTenantState(&tenant), len(tenant.Tokens), formatQuota(tenant.QuotaBytes), formatRateLimit(tenant.RequestsPerSecond))
+		table.AddRow(tenant.Name, describeTenantState(&tenant), len(tenant.Tokens), formatQuota(tenant.QuotaBytes), describeRateLimit(&tenant))
 	}
+}
+
+func describeRateLimit(tenant *admin.Tenant) string {
+	if tenant.RequestsPerSecond > 0 && tenant.IsRateLimitClusterWide {
+		return formatRateLimit(tenant.RequestsPerSecond) + " cluster-wide"
+	}
+	return formatRateLimit(tenant.RequestsPerSecond)
 }
 
 // AddTenant shows one tenant and its tokens.
@@ -36,7 +43,7 @@ func AddTenant(table *Table, tenant *admin.Tenant) {
 		table.AddRow("size", humanize.IBytes(tenant.Usage.ValueBytes))
 	}
 	table.AddRow("quota", formatQuota(tenant.QuotaBytes))
-	table.AddRow("rate limit", formatRateLimit(tenant.RequestsPerSecond))
+	table.AddRow("rate limit", describeRateLimit(tenant))
 	table.AddRow()
 	AddTokens(table, &admin.TokenList{Tokens: tenant.Tokens})
 }

@@ -30,16 +30,17 @@ var tokenHashers = sync.Pool{New: func() any { return &tokenHasher{Hash: sha256.
 
 // Account is the part of a tenant's record that its requests need.
 type Account struct {
-	ID                uint64
-	Name              string
-	QuotaBytes        uint64 // 0 means unlimited
-	RequestsPerSecond uint32 // 0 means unlimited
-	IsOverQuota       bool
+	ID                     uint64
+	Name                   string
+	QuotaBytes             uint64 // 0 means unlimited
+	RequestsPerSecond      uint32 // 0 means unlimited
+	IsOverQuota            bool
+	IsRateLimitClusterWide bool
 }
 
 // GetAccount returns the Account of tenant.
 func GetAccount(tenant *wire.Tenant) Account {
-	return Account{tenant.Id, tenant.Name, tenant.QuotaBytes, tenant.RequestsPerSecond, tenant.IsOverQuota}
+	return Account{tenant.Id, tenant.Name, tenant.QuotaBytes, tenant.RequestsPerSecond, tenant.IsOverQuota, tenant.IsRateLimitClusterWide}
 }
 
 // Grant is what a token permits.

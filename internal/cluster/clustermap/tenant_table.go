@@ -34,10 +34,10 @@ type tenantVersion struct {
 }
 
 type storedAccount struct {
-	tenantID, quotaBytes uint64
-	name                 textSpan
-	requestsPerSecond    uint32
-	isOverQuota          bool
+	tenantID, quotaBytes                uint64
+	name                                textSpan
+	requestsPerSecond                   uint32
+	isOverQuota, isRateLimitClusterWide bool
 }
 
 type storedGrant struct {
@@ -68,7 +68,9 @@ func (t *tenantTable) findGrant(hash TokenHash) (Grant, bool) {
 }
 
 func (t *tenantTable) decodeAccount(stored storedAccount) Account {
-	return Account{stored.tenantID, t.getText(stored.name), stored.quotaBytes, stored.requestsPerSecond, stored.isOverQuota}
+	return Account{
+		stored.tenantID, t.getText(stored.name), stored.quotaBytes, stored.requestsPerSecond, stored.isOverQuota, stored.isRateLimitClusterWide,
+	}
 }
 
 func (t *tenantTable) findTenant(id uint64) *wire.Tenant {
@@ -93,7 +95,7 @@ func (t *tenantTable) replaceTenant(tenant *wire.Tenant) {
 	if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE {
 		t.byName[hashName(tenant.Name)], tokens = tenant.Id, tenant.Tokens
 		t.accounts[tenant.Id] = storedAccount{
-			tenant.Id, tenant.QuotaBytes, t.appendText(tenant.Name), tenant.RequestsPerSecond, tenant.IsOverQuota,
+			tenant.Id, tenant.QuotaBytes, t.appendText(tenant.Name), tenant.RequestsPerSecond, tenant.IsOverQuota, tenant.IsRateLimitClusterWide,
 		}
 	}
 	t.replaceGrants(previous.GetTokens(), tokens, t.accounts[tenant.Id])

@@ -386,6 +386,219 @@ func (x *AffinityLayout) GetTenantWidths() map[uint64]uint32 {
 	return nil
 }
 
+// What a gateway has admitted and refused since its last report, for a tenant with a cluster-wide rate limit.
+type RateUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"fixed64,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	AdmittedCount uint64                 `protobuf:"varint,3,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
+	RefusedCount  uint64                 `protobuf:"varint,4,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RateUsage) Reset() {
+	*x = RateUsage{}
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateUsage) ProtoMessage() {}
+
+func (x *RateUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateUsage.ProtoReflect.Descriptor instead.
+func (*RateUsage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RateUsage) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *RateUsage) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *RateUsage) GetAdmittedCount() uint64 {
+	if x != nil {
+		return x.AdmittedCount
+	}
+	return 0
+}
+
+func (x *RateUsage) GetRefusedCount() uint64 {
+	if x != nil {
+		return x.RefusedCount
+	}
+	return 0
+}
+
+// From feature level 3 on. A report that is repeated is charged twice.
+type RateReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Usages        []*RateUsage           `protobuf:"bytes,1,rep,name=usages,proto3" json:"usages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RateReport) Reset() {
+	*x = RateReport{}
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateReport) ProtoMessage() {}
+
+func (x *RateReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateReport.ProtoReflect.Descriptor instead.
+func (*RateReport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RateReport) GetUsages() []*RateUsage {
+	if x != nil {
+		return x.Usages
+	}
+	return nil
+}
+
+type RateShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requests that the tenant has left on all gateways together; negative for a debt.
+	Balance float64 `protobuf:"fixed64,1,opt,name=balance,proto3" json:"balance,omitempty"`
+	// The gateway's part of the balance and of the limit.
+	Fraction      float64 `protobuf:"fixed64,2,opt,name=fraction,proto3" json:"fraction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RateShare) Reset() {
+	*x = RateShare{}
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateShare) ProtoMessage() {}
+
+func (x *RateShare) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateShare.ProtoReflect.Descriptor instead.
+func (*RateShare) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RateShare) GetBalance() float64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *RateShare) GetFraction() float64 {
+	if x != nil {
+		return x.Fraction
+	}
+	return 0
+}
+
+// One share for each usage of the report.
+type RateShares struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shares        []*RateShare           `protobuf:"bytes,1,rep,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RateShares) Reset() {
+	*x = RateShares{}
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateShares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateShares) ProtoMessage() {}
+
+func (x *RateShares) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateShares.ProtoReflect.Descriptor instead.
+func (*RateShares) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RateShares) GetShares() []*RateShare {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
 var File_internal_cluster_wire_metering_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_metering_proto_rawDesc = "" +
@@ -428,7 +641,21 @@ const file_internal_cluster_wire_metering_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.certkv.CellRangeR\x05value:\x028\x01\x1a?\n" +
 	"\x11TenantWidthsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8a\x01\n" +
+	"\tRateUsage\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12%\n" +
+	"\x0eadmitted_count\x18\x03 \x01(\x04R\radmittedCount\x12#\n" +
+	"\rrefused_count\x18\x04 \x01(\x04R\frefusedCount\"7\n" +
+	"\n" +
+	"RateReport\x12)\n" +
+	"\x06usages\x18\x01 \x03(\v2\x11.certkv.RateUsageR\x06usages\"A\n" +
+	"\tRateShare\x12\x18\n" +
+	"\abalance\x18\x01 \x01(\x01R\abalance\x12\x1a\n" +
+	"\bfraction\x18\x02 \x01(\x01R\bfraction\"7\n" +
+	"\n" +
+	"RateShares\x12)\n" +
+	"\x06shares\x18\x01 \x03(\v2\x11.certkv.RateShareR\x06sharesB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_metering_proto_rawDescOnce sync.Once
@@ -442,27 +669,33 @@ func file_internal_cluster_wire_metering_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_metering_proto_rawDescData
 }
 
-var file_internal_cluster_wire_metering_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_wire_metering_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_wire_metering_proto_goTypes = []any{
 	(*RequestCounts)(nil),  // 0: certkv.RequestCounts
 	(*RequestReport)(nil),  // 1: certkv.RequestReport
 	(*ProcessStart)(nil),   // 2: certkv.ProcessStart
 	(*CellRange)(nil),      // 3: certkv.CellRange
 	(*AffinityLayout)(nil), // 4: certkv.AffinityLayout
-	nil,                    // 5: certkv.AffinityLayout.CellsEntry
-	nil,                    // 6: certkv.AffinityLayout.TenantWidthsEntry
+	(*RateUsage)(nil),      // 5: certkv.RateUsage
+	(*RateReport)(nil),     // 6: certkv.RateReport
+	(*RateShare)(nil),      // 7: certkv.RateShare
+	(*RateShares)(nil),     // 8: certkv.RateShares
+	nil,                    // 9: certkv.AffinityLayout.CellsEntry
+	nil,                    // 10: certkv.AffinityLayout.TenantWidthsEntry
 }
 var file_internal_cluster_wire_metering_proto_depIdxs = []int32{
-	0, // 0: certkv.RequestReport.counts:type_name -> certkv.RequestCounts
-	2, // 1: certkv.RequestReport.process_start:type_name -> certkv.ProcessStart
-	5, // 2: certkv.AffinityLayout.cells:type_name -> certkv.AffinityLayout.CellsEntry
-	6, // 3: certkv.AffinityLayout.tenant_widths:type_name -> certkv.AffinityLayout.TenantWidthsEntry
-	3, // 4: certkv.AffinityLayout.CellsEntry.value:type_name -> certkv.CellRange
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: certkv.RequestReport.counts:type_name -> certkv.RequestCounts
+	2,  // 1: certkv.RequestReport.process_start:type_name -> certkv.ProcessStart
+	9,  // 2: certkv.AffinityLayout.cells:type_name -> certkv.AffinityLayout.CellsEntry
+	10, // 3: certkv.AffinityLayout.tenant_widths:type_name -> certkv.AffinityLayout.TenantWidthsEntry
+	5,  // 4: certkv.RateReport.usages:type_name -> certkv.RateUsage
+	7,  // 5: certkv.RateShares.shares:type_name -> certkv.RateShare
+	3,  // 6: certkv.AffinityLayout.CellsEntry.value:type_name -> certkv.CellRange
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_metering_proto_init() }
@@ -476,7 +709,7 @@ func file_internal_cluster_wire_metering_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_metering_proto_rawDesc), len(file_internal_cluster_wire_metering_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

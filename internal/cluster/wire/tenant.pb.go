@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -164,7 +165,9 @@ type Tenant struct {
 	Tokens []*Token    `protobuf:"bytes,4,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// 0 means unlimited.
 	RequestsPerSecond uint32 `protobuf:"varint,5,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
-	QuotaBytes        uint64 `protobuf:"varint,6,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	// requests_per_second applies to all gateways together, not to each. From feature level 3 on.
+	IsRateLimitClusterWide bool   `protobuf:"varint,10,opt,name=is_rate_limit_cluster_wide,json=isRateLimitClusterWide,proto3" json:"is_rate_limit_cluster_wide,omitempty"`
+	QuotaBytes             uint64 `protobuf:"varint,6,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// Set while the tenant's stored bytes are at or above quota_bytes.
 	IsOverQuota bool `protobuf:"varint,7,opt,name=is_over_quota,json=isOverQuota,proto3" json:"is_over_quota,omitempty"`
 	// The root group's clock at the deletion.
@@ -241,6 +244,13 @@ func (x *Tenant) GetRequestsPerSecond() uint32 {
 		return x.RequestsPerSecond
 	}
 	return 0
+}
+
+func (x *Tenant) GetIsRateLimitClusterWide() bool {
+	if x != nil {
+		return x.IsRateLimitClusterWide
+	}
+	return false
 }
 
 func (x *Tenant) GetQuotaBytes() uint64 {
@@ -563,13 +573,15 @@ const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x04 \x01(\x03R\tcreatedAt\x12\x17\n" +
-	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xee\x02\n" +
+	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xaa\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x13.certkv.TenantStateR\x05state\x12%\n" +
 	"\x06tokens\x18\x04 \x03(\v2\r.certkv.TokenR\x06tokens\x12.\n" +
-	"\x13requests_per_second\x18\x05 \x01(\rR\x11requestsPerSecond\x12\x1f\n" +
+	"\x13requests_per_second\x18\x05 \x01(\rR\x11requestsPerSecond\x12:\n" +
+	"\x1ais_rate_limit_cluster_wide\x18\n" +
+	" \x01(\bR\x16isRateLimitClusterWide\x12\x1f\n" +
 	"\vquota_bytes\x18\x06 \x01(\x04R\n" +
 	"quotaBytes\x12\"\n" +
 	"\ris_over_quota\x18\a \x01(\bR\visOverQuota\x12\"\n" +

@@ -7,11 +7,12 @@ package wire
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+	unsafe "unsafe"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
-	unsafe "unsafe"
 )
 
 const (
@@ -55,6 +56,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.Name = m.Name
 	r.State = m.State
 	r.RequestsPerSecond = m.RequestsPerSecond
+	r.IsRateLimitClusterWide = m.IsRateLimitClusterWide
 	r.QuotaBytes = m.QuotaBytes
 	r.IsOverQuota = m.IsOverQuota
 	r.DeletedAtMs = m.DeletedAtMs
@@ -259,6 +261,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 		return false
 	}
 	if this.Nonce != that.Nonce {
+		return false
+	}
+	if this.IsRateLimitClusterWide != that.IsRateLimitClusterWide {
 		return false
 	}
 	if this.Title != that.Title {
@@ -550,6 +555,16 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Title)))
 		i--
 		dAtA[i] = 0x6a
+	}
+	if m.IsRateLimitClusterWide {
+		i--
+		if m.IsRateLimitClusterWide {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Nonce != 0 {
 		i -= 8
@@ -951,6 +966,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.Nonce != 0 {
 		n += 9
+	}
+	if m.IsRateLimitClusterWide {
+		n += 2
 	}
 	l = len(m.Title)
 	if l > 0 {
@@ -1467,6 +1485,26 @@ func (m *Tenant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRateLimitClusterWide", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRateLimitClusterWide = bool(v != 0)
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Title", wireType)
@@ -2645,6 +2683,26 @@ func (m *Tenant) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRateLimitClusterWide", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRateLimitClusterWide = bool(v != 0)
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Title", wireType)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"net/http"
 	"slices"
@@ -80,7 +81,7 @@ func (c *call) importTenant(saved *wire.Tenant) (tenantID uint64, err error) {
 	if saved.Id != 0 {
 		return saved.Id, nil
 	}
-	if err := checkTenantName(saved.Name); err != nil {
+	if err := cmp.Or(checkTenantName(saved.Name), c.checkRateLimitScope(saved.IsRateLimitClusterWide)); err != nil {
 		return 0, err
 	}
 	tenant := saved.CloneVT()

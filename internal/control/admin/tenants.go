@@ -17,6 +17,7 @@ import (
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/broadcast"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -49,6 +50,7 @@ func (c *call) describeTenant(tenant *wire.Tenant) api.Tenant {
 	described := api.Tenant{
 		ID: fmt.Sprintf("%016x", tenant.Id), Name: tenant.Name, State: api.TenantActive, Tokens: describeTokens(tenant.Tokens),
 		RequestsPerSecond: tenant.RequestsPerSecond, QuotaBytes: tenant.QuotaBytes, IsOverQuota: tenant.IsOverQuota, Title: tenant.Title,
+		IsRateLimitClusterWide: tenant.IsRateLimitClusterWide,
 	}
 	if tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
 		remaining := time.Duration(c.state.GetRetentionRemainingMs(tenant, c.leader.GetClockMs())) * time.Millisecond
@@ -155,12 +157,26 @@ func updateTenant(c *call) (int, any, error) {
 	if err := checkTenantTitle(update.GetTitle()); err != nil {
 		return 0, nil, err
 	}
+	if isClusterWide := request.IsRateLimitClusterWide; isClusterWide != nil && (*isClusterWide || c.state.Map.HasFeatureLevel(release.FeatureLevel3)) {
+		update.IsRateLimitClusterWide = isClusterWide
+	}
+	if err := c.checkRateLimitScope(update.GetIsRateLimitClusterWide()); err != nil {
+		return 0, nil, err
+	}
 	if request.QuotaBytes != nil {
 		if usage := broadcast.MeasureUsage(c.Context(), c.router, []uint64{tenant.Id}, usageTimeout)[tenant.Id]; usage.IsComplete {
 			update.ValueBytes = &usage.ChargedBytes
 		}
 	}
 	return c.changeTenant(tenant.Id, &root.Command{RequiresUniqueTitle: true, Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
+}
+
+func (c *call) checkRateLimitScope(isClusterWide bool) error {
+	if isClusterWide && !c.state.Map.HasFeatureLevel(release.FeatureLevel3) {
+		return root.Refuse(root.ReasonConflict, "feature level is %d, and a cluster-wide rate limit needs level %d; finish the upgrade first",
+			c.state.Map.Settings.GetFeatureLevel(), release.FeatureLevel3)
+	}
+	return nil
 }
 
 func (c *call) setTenantState(tenantID uint64, state wire.TenantState) (int, any, error) {

@@ -7,12 +7,14 @@
 package root
 
 import (
-	wire "github.com/corvane/certkv/internal/cluster/wire"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	wire "github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const (
@@ -2496,7 +2498,9 @@ type UpdateTenant struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	TenantId          uint64                 `protobuf:"fixed64,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	RequestsPerSecond *uint32                `protobuf:"varint,2,opt,name=requests_per_second,json=requestsPerSecond,proto3,oneof" json:"requests_per_second,omitempty"`
-	QuotaBytes        *uint64                `protobuf:"varint,3,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	// From feature level 3 on.
+	IsRateLimitClusterWide *bool   `protobuf:"varint,10,opt,name=is_rate_limit_cluster_wide,json=isRateLimitClusterWide,proto3,oneof" json:"is_rate_limit_cluster_wide,omitempty"`
+	QuotaBytes             *uint64 `protobuf:"varint,3,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	// The measured usage, from which is_over_quota follows.
 	ValueBytes    *uint64 `protobuf:"varint,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	Title         *string `protobuf:"bytes,13,opt,name=title,proto3,oneof" json:"title,omitempty"`
@@ -2546,6 +2550,13 @@ func (x *UpdateTenant) GetRequestsPerSecond() uint32 {
 		return *x.RequestsPerSecond
 	}
 	return 0
+}
+
+func (x *UpdateTenant) GetIsRateLimitClusterWide() bool {
+	if x != nil && x.IsRateLimitClusterWide != nil {
+		return *x.IsRateLimitClusterWide
+	}
+	return false
 }
 
 func (x *UpdateTenant) GetQuotaBytes() uint64 {
@@ -3135,16 +3146,19 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\rSaveMoveState\x12+\n" +
 	"\x11expected_revision\x18\x01 \x01(\x04R\x10expectedRevision\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
-	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\x89\x02\n" +
+	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\xe9\x02\n" +
 	"\fUpdateTenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x123\n" +
-	"\x13requests_per_second\x18\x02 \x01(\rH\x00R\x11requestsPerSecond\x88\x01\x01\x12$\n" +
-	"\vquota_bytes\x18\x03 \x01(\x04H\x01R\n" +
+	"\x13requests_per_second\x18\x02 \x01(\rH\x00R\x11requestsPerSecond\x88\x01\x01\x12?\n" +
+	"\x1ais_rate_limit_cluster_wide\x18\n" +
+	" \x01(\bH\x01R\x16isRateLimitClusterWide\x88\x01\x01\x12$\n" +
+	"\vquota_bytes\x18\x03 \x01(\x04H\x02R\n" +
 	"quotaBytes\x88\x01\x01\x12$\n" +
-	"\vvalue_bytes\x18\x04 \x01(\x04H\x02R\n" +
+	"\vvalue_bytes\x18\x04 \x01(\x04H\x03R\n" +
 	"valueBytes\x88\x01\x01\x12\x19\n" +
-	"\x05title\x18\r \x01(\tH\x03R\x05title\x88\x01\x01B\x16\n" +
-	"\x14_requests_per_secondB\x0e\n" +
+	"\x05title\x18\r \x01(\tH\x04R\x05title\x88\x01\x01B\x16\n" +
+	"\x14_requests_per_secondB\x1d\n" +
+	"\x1b_is_rate_limit_cluster_wideB\x0e\n" +
 	"\f_quota_bytesB\x0e\n" +
 	"\f_value_bytesB\b\n" +
 	"\x06_title\"u\n" +

@@ -139,6 +139,7 @@ func (t *transaction) updateTenant(command *UpdateTenant) error {
 	}
 	isQuotaRaised := command.GetQuotaBytes() > tenant.QuotaBytes && t.HasFeatureLevel(release.FeatureLevel2)
 	assignIfSet(&tenant.RequestsPerSecond, command.RequestsPerSecond)
+	assignIfSet(&tenant.IsRateLimitClusterWide, command.IsRateLimitClusterWide)
 	assignIfSet(&tenant.Title, command.Title)
 	assignIfSet(&tenant.QuotaBytes, command.QuotaBytes)
 	if command.ValueBytes != nil || tenant.QuotaBytes == 0 || isQuotaRaised {

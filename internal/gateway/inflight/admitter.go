@@ -39,6 +39,7 @@ type Admitter struct {
 	MemoryBudgetBytes int64
 
 	rateLimits     tenants.Table[rateLimit]
+	sharedLimits   sharedLimits
 	spools         *spool.Directory
 	metrics        *metrics
 	meter          *metering.Meter
@@ -70,6 +71,7 @@ func StartAdmitter(base *node.Base, factory promauto.Factory, options Options) (
 		func() float64 { return float64(spools.GetFreeBytes()) })
 	a.startMeter(options.RuntimeDirectory)
 	base.Go(a.adminLog.logRepeats)
+	base.Go(a.shareLimitsContinually)
 	base.Go(func(ctx context.Context) { a.rateLimits.SweepContinually(ctx, a.Directory) })
 	return a, nil
 }

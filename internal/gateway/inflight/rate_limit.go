@@ -5,32 +5,32 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/corvane/certkv/internal/cluster/ratelimit"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 // rateLimit is the state of a tenant for which an operator has set requests_per_second.
 type rateLimit struct {
-	// limiterMutex orders the times that limiter gets. After an earlier time, it would credit an interval again.
-	limiterMutex sync.Mutex
-	limiter      *rate.Limiter
+	// mutex also orders the times that limiter gets.
+	mutex         sync.Mutex
+	limiter       ratelimit.Limiter
+	isClusterWide bool
+	isListed      bool // in the Admitter's sharedLimits
 	// prepaidCount counts the batched operations that were charged, and have yet to be repeated outside of a batch.
 	prepaidCount atomic.Int64
 }
 
-// getLimiter returns a limiter that allows bursts of one second's requests. The caller holds limiterMutex.
-func (l *rateLimit) getLimiter(requestsPerSecond uint32) *rate.Limiter {
-	if l.limiter == nil || l.limiter.Burst() != int(requestsPerSecond) {
-		l.limiter = rate.NewLimiter(rate.Limit(requestsPerSecond), int(requestsPerSecond))
+// lockRateLimit returns the state of the request's tenant with its mutex.
+func (r *Request) lockRateLimit() *rateLimit {
+	l := r.admitter.rateLimits.Get(r.Tenant.ID)
+	if l.mutex.Lock(); l.isClusterWide != r.Tenant.IsRateLimitClusterWide {
+		l.limiter, l.isClusterWide = ratelimit.Limiter{}, r.Tenant.IsRateLimitClusterWide
 	}
-	return l.limiter
-}
-
-func (l *rateLimit) allowRequest(requestsPerSecond uint32) bool {
-	l.limiterMutex.Lock()
-	defer l.limiterMutex.Unlock()
-	return l.getLimiter(requestsPerSecond).Allow()
+	if l.isClusterWide && !l.isListed {
+		l.isListed = true
+		r.admitter.sharedLimits.addLimit(r.Tenant.ID, l)
+	}
+	return l
 }
 
 func (r *Request) checkRateLimit() error {
@@ -38,9 +38,10 @@ func (r *Request) checkRateLimit() error {
 	if limit == 0 {
 		return nil
 	}
-	tenant := r.admitter.rateLimits.Get(r.Tenant.ID)
+	tenant := r.lockRateLimit()
+	defer tenant.mutex.Unlock()
 	isPrepaid := !r.Input.IsBatched() && tenant.addPrepaidCount(-1, limit)
-	if !isPrepaid && !tenant.allowRequest(limit) {
+	if !isPrepaid && !tenant.limiter.TryAdmit(limit, time.Now()) {
 		return apierror.Errorf(apierror.KindRateLimited, "rate_limited",
 			"tenant %s is over its requests_per_second of %d", r.Tenant.Name, limit)
 	}
@@ -69,13 +70,10 @@ func (r *Request) PrepayRepetition() {
 // later requests get 429 until it is repaid: otherwise a bulk request above the burst could never be admitted.
 func (r *Request) ChargeRequests(count int) {
 	limit := r.Tenant.RequestsPerSecond
-	if limit == 0 {
+	if limit == 0 || count <= 0 {
 		return
 	}
-	tenant := r.admitter.rateLimits.Get(r.Tenant.ID)
-	tenant.limiterMutex.Lock()
-	defer tenant.limiterMutex.Unlock()
-	for now := time.Now(); count > 0; count -= int(limit) {
-		tenant.getLimiter(limit).ReserveN(now, min(count, int(limit)))
-	}
+	tenant := r.lockRateLimit()
+	defer tenant.mutex.Unlock()
+	tenant.limiter.Charge(limit, count, time.Now())
 }

@@ -10,16 +10,16 @@ import (
 )
 
 // findHomeCell reports false for a tenant that needs all gateways: its keys are in several cells, or it has a rate
-// limit, which applies on each gateway.
-func findHomeCell(current *clustermap.Map, tenantID uint64, requestsPerSecond uint32) (cellID uint32, ok bool) {
+// limit that applies on each gateway.
+func findHomeCell(current *clustermap.Map, tenantID uint64, requestsPerSecond uint32, isClusterWide bool) (cellID uint32, ok bool) {
 	cellID, ok = current.FindTenantCell(tenantID)
-	return cellID, ok && requestsPerSecond == 0
+	return cellID, ok && (requestsPerSecond == 0 || isClusterWide)
 }
 
 // FindRange halves the range of the tenant's cell for as long as the tenant's width fits. So the busy tenants
 // cover their cell evenly, and a tenant that grows keeps its gateways.
 func FindRange(layout *wire.AffinityLayout, current *clustermap.Map, tenant clustermap.Account) affinity.Range {
-	cellID, ok := findHomeCell(current, tenant.ID, tenant.RequestsPerSecond)
+	cellID, ok := findHomeCell(current, tenant.ID, tenant.RequestsPerSecond, tenant.IsRateLimitClusterWide)
 	cell, minWidth := layout.Cells[cellID], max(1, layout.TenantWidths[tenant.ID])
 	if !ok || cell.GetWidth() == 0 || minWidth >= affinity.PositionCount {
 		return affinity.AllGateways

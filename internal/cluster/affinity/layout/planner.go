@@ -65,7 +65,8 @@ func (p *Planner) updateLayout(now time.Time, rows []metering.Row, current *clus
 	}
 	layout := &wire.AffinityLayout{TenantWidths: p.updateTenants(rows, interval, retained, gatewayCount, len(cellRates))}
 	for _, row := range rows {
-		cellID, ok := findHomeCell(current, row.TenantID, tenants.FindByID(row.TenantID).GetRequestsPerSecond())
+		tenant := tenants.FindByID(row.TenantID)
+		cellID, ok := findHomeCell(current, row.TenantID, tenant.GetRequestsPerSecond(), tenant.GetIsRateLimitClusterWide())
 		if ok && layout.TenantWidths[row.TenantID] < affinity.PositionCount {
 			cellRates[cellID] += computeRate(row.Counts, interval)
 		}
