@@ -45,6 +45,7 @@ type profile struct {
 	SendsTimeout    int      `json:"sends_timeout"`     // 1 sends X-Timeout-Ms
 	CertificatePath string   `json:"certificate_path"`  // selects HTTPS
 	UsesStream      int      `json:"uses_stream"`       // 1 sends the requests on a stream to each gateway
+	LightToken      string   `json:"light_token"`       // of a tenant that shares the streams, and sends lightRate gets
 	IsRecorded      bool     `json:"is_recorded"`
 
 	tlsConfig *tls.Config
@@ -421,6 +422,9 @@ func generateLoad(p *profile) {
 				runRandomOperation(p, time.Now())
 			}
 		})
+	}
+	if p.UsesStream == 1 && p.LightToken != "" {
+		go sendLightLoad(p)
 	}
 	for next := time.Now(); p.Rate > 0 && currentProfile.Load() == p; time.Sleep(500 * time.Microsecond) {
 		offeredCount, droppedCount, now := 0, 0, time.Now()

@@ -25,6 +25,22 @@ type streamedCall struct {
 	header, body []byte
 }
 
+const lightRate = 50
+
+// sendLightLoad runs until p is replaced, and counts the gets that fail or take over a second.
+func sendLightLoad(p *profile) {
+	light := *p
+	light.Tokens, light.Prefix = []string{p.LightToken}, "absent"
+	for ; currentProfile.Load() == p; time.Sleep(time.Second / lightRate) {
+		go func() {
+			addCount("light offered", 1)
+			if startedAt := time.Now(); !sendStreamed(&light, kindGet, 0, 0, "").isSuccess() || time.Since(startedAt) > time.Second {
+				addCount("light lost", 1)
+			}
+		}()
+	}
+}
+
 // sendStreamed is sendRequest on a stream. A closed loop waits for credit, as a tool does, and an open one is refused.
 func sendStreamed(p *profile, kind operationKind, key int64, writeID uint64, extraHeader string) reply {
 	dialersOnce.Do(func() {

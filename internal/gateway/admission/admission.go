@@ -69,7 +69,6 @@ func NewScheduler(loop *eventloop.Loop, coreCount int, budgetBytes int64, delayC
 	s.starts.initialize(loop, s.requests, coreCount)
 	s.refusals = rate.NewLimiter(rate.Limit(refusalsPerCoreSecond*coreCount), startsPerChunkOfCore*coreCount)
 	s.work.minRate = float64(minCostPerCoreSecond * max(coreCount, minCoreCount))
-	s.work.flows = map[flowKey]flow{}
 	s.work.timer = loop.NewTimer(func() {
 		now := time.Now()
 		s.finishWindowIfDue(now)

@@ -220,3 +220,17 @@ func TestRefusalRateIsBoundedBelowTheMaximumWaiterCount(t *testing.T) {
 	require.False(t, scheduler.shouldShed(maxWaiterCount-1))
 	require.True(t, scheduler.shouldShed(maxWaiterCount))
 }
+
+func TestFlowsKeepTheirTagsWhileTheTableGrowsAndIsSwept(t *testing.T) {
+	const flowCount = 10 * minFlowSlotCount
+	queue := &workQueue{virtualTime: flowCount / 2}
+	getKey := func(index int) flowKey { return flowKey{uint64(1 + index/2), Class(index % 2)} }
+	for index := range flowCount {
+		queue.flows.getFlow(getKey(index)).finishTag = float64(index)
+	}
+	queue.sweepFlows()
+	require.Equal(t, flowCount/2-1, queue.flows.count)
+	for index := flowCount/2 + 1; index < flowCount; index++ {
+		require.EqualValues(t, index, queue.flows.getFlow(getKey(index)).finishTag)
+	}
+}

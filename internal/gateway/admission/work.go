@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,20 +60,10 @@ type workQueue struct {
 	virtualTime float64
 	advancedAt  time.Time
 	contendedAt time.Time
-	flows       map[flowKey]flow
+	flows       flowTable
 	waiters     []*workWaiter // by startTag
 
 	meanSlowFraction float64
-}
-
-type flowKey struct {
-	tenantID uint64
-	class    Class
-}
-
-type flow struct {
-	finishTag  float64
-	windowCost Cost // started in the current window
 }
 
 type workWaiter struct {
@@ -102,7 +91,7 @@ func (s *Scheduler) IsCharging() bool {
 // WaitForShare charges cost to the tenant, and returns once the work may start. Excess work waits, and is refused only
 // at the end of its wait: a refusal costs as much as a get, and brings the next request sooner.
 func (s *Scheduler) WaitForShare(request Request, class Class, cost Cost) error {
-	now := time.Now()
+	now := eventloop.ConvertInstant(eventloop.GetInstant()) // It reads one clock, and time.Now two.
 	s.finishWindowIfDue(now)
 	waiter := s.work.submitWork(flowKey{request.TenantID, class}, cost, request.Task, now)
 	switch {
@@ -132,9 +121,8 @@ func (s *Scheduler) RefundCost(tenantID uint64, class Class, cost Cost) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if charged, exists := q.flows[key]; exists {
-		q.flows[key] = flow{charged.finishTag - float64(cost), max(charged.windowCost-cost, 0)}
-	}
+	charged := q.flows.getFlow(key)
+	charged.finishTag, charged.windowCost = charged.finishTag-float64(cost), max(charged.windowCost-cost, 0)
 }
 
 // submitWork returns nil if the work may start at once.
@@ -145,16 +133,15 @@ func (q *workQueue) submitWork(key flowKey, cost Cost, task *eventloop.Task, now
 		return nil
 	}
 	q.advanceVirtualTime(now)
-	current := q.flows[key]
+	current := q.flows.getFlow(key)
 	startTag := max(current.finishTag, q.virtualTime)
 	if q.rate > 0 {
 		current.finishTag = startTag + float64(cost)
 	}
 	if startTag -= float64(burstCosts[key.class]); startTag <= q.virtualTime {
-		q.flows[key] = current.addStartedWork(cost)
+		current.addStartedWork(cost)
 		return nil
 	}
-	q.flows[key] = current
 	waiter := &workWaiter{key: key, cost: cost, startTag: startTag, index: q.findIndex(startTag), task: task}
 	if q.waiters = slices.Insert(q.waiters, waiter.index, waiter); len(q.waiters) == 1 {
 		q.timer.Set(now)
@@ -162,9 +149,8 @@ func (q *workQueue) submitWork(key flowKey, cost Cost, task *eventloop.Task, now
 	return waiter
 }
 
-func (f flow) addStartedWork(cost Cost) flow {
+func (f *flow) addStartedWork(cost Cost) {
 	f.windowCost += max(min(cost, maxInstantCost), cost/Cost(time.Second/windowLength))
-	return f
 }
 
 // removeWaiter reports false if the waiter has been granted.
@@ -199,7 +185,7 @@ func (q *workQueue) dispatchWaiters(now time.Time) {
 	defer q.mutex.Unlock()
 	q.advanceVirtualTime(now)
 	for len(q.waiters) > 0 && q.waiters[0].startTag <= q.virtualTime {
-		q.flows[q.waiters[0].key] = q.flows[q.waiters[0].key].addStartedWork(q.waiters[0].cost)
+		q.flows.getFlow(q.waiters[0].key).addStartedWork(q.waiters[0].cost)
 		q.waiters[0].isGranted.Store(true)
 		q.waiters[0].task.Wake()
 		q.waiters[0], q.waiters = nil, q.waiters[1:]
@@ -226,7 +212,7 @@ func (q *workQueue) adjustRate(slowFraction float64, elapsed time.Duration, now 
 	switch q.isActive.Store(isActive); {
 	case !isActive:
 		q.rate, q.peakRate, q.virtualTime = 0, 0, 0
-		clear(q.flows)
+		q.flows = flowTable{}
 	case isCongested && isShared:
 		factor := max(congestedRateFactor-slowFraction, minRateFactor)
 		q.rate = max(factor*min(cmp.Or(q.rate, q.peakRate), q.peakRate), q.minRate)
@@ -241,15 +227,14 @@ func (q *workQueue) adjustRate(slowFraction float64, elapsed time.Duration, now 
 // sweepFlows returns the window's highest cost of a flow, and whether several tenants had work. It drops idle flows.
 func (q *workQueue) sweepFlows() (maxCost Cost, isShared bool) {
 	var previousTenantID uint64
-	retained := map[flowKey]flow{}
-	for key, current := range q.flows {
-		isShared = isShared || previousTenantID != 0 && previousTenantID != key.tenantID
-		maxCost, previousTenantID = max(maxCost, current.windowCost), key.tenantID
-		if current.finishTag > q.virtualTime {
-			retained[key] = flow{finishTag: current.finishTag}
+	var retained []flow
+	for current := range q.flows.listFlows() {
+		isShared = isShared || previousTenantID != 0 && previousTenantID != current.tenantID
+		maxCost, previousTenantID = max(maxCost, current.windowCost), current.tenantID
+		if current.windowCost = 0; current.finishTag > q.virtualTime {
+			retained = append(retained, *current)
 		}
 	}
-	clear(q.flows) // Most flows are idle, and all requests wait for this sweep.
-	maps.Copy(q.flows, retained)
+	q.flows.rebuild(len(q.flows.slots), retained)
 	return maxCost, isShared
 }

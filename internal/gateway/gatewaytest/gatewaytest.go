@@ -30,8 +30,8 @@ var Tenants = [...]string{"first", "second"}
 // ReadOnlyToken belongs to the first tenant.
 const ReadOnlyToken = "read-only"
 
-// ValueKey is the only key with a body, which is Value.
-const ValueKey = "with-value"
+// Only these keys have a body: Value on a storage node, and SmallValue in the index leader's cache.
+const ValueKey, SmallValueKey, SmallValue = "with-value", "small", "a small value"
 
 // Value is large enough for the gateway to reserve memory for it.
 var Value = bytes.Repeat([]byte("0123456789"), 6_000)
@@ -102,11 +102,17 @@ func lookUpHeads(_ context.Context, _ *rpc.Incoming, request *wire.LookupRequest
 			hash := body.Sum(Value)
 			head = &wire.Head{Version: 1, Hash: hash[:], Size: uint32(len(Value)), ReceiptNodeIds: []uint32{1}}
 		}
+		var value []byte
+		if bytes.HasSuffix(indexKey, []byte(SmallValueKey)) {
+			value = []byte(SmallValue)
+			hash := body.Sum(value)
+			head = &wire.Head{Version: 1, Hash: hash[:], Size: uint32(len(value)), ReceiptNodeIds: []uint32{1, 2}}
+		}
 		encoded, err := head.MarshalVT()
 		if err != nil {
 			return nil, err
 		}
-		response.Heads = append(response.Heads, encoded)
+		response.Heads, response.Values = append(response.Heads, encoded), append(response.Values, value)
 	}
 	return response, nil
 }

@@ -8,10 +8,16 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/encoding/stream"
 	"github.com/corvane/certkv/internal/gateway/gatewaytest"
 )
 
@@ -82,5 +88,86 @@ func TestPipelinedGetsKeepTheirOwnOptions(t *testing.T) {
 		require.Equal(t, test.status, response.StatusCode, test.fields)
 		require.Contains(t, string(text), test.expectedResponse)
 		require.Equal(t, test.method == http.MethodHead, response.Header.Get("Server-Timing") != "", test.fields)
+	}
+}
+
+// sendSmallGets starts count gets on a stream before it reads any response.
+func sendSmallGets(t *testing.T, dialer *stream.Dialer, count int) {
+	authorization, calls := "Bearer "+gatewaytest.Tenants[0], make([]stream.Call, count)
+	header := []byte("GET /v1/keys/" + gatewaytest.SmallValueKey + "\r\nAuthorization: " + authorization + "\r\n")
+	for index := range calls {
+		request := stream.Request{Header: header, WaitsForCredit: true}
+		require.NoError(t, dialer.Start(t.Context(), &calls[index], request, func() string { return authorization }))
+	}
+	for index := range calls {
+		response, err := io.ReadAll(&calls[index])
+		require.NoError(t, errors.Join(err, calls[index].Close()))
+		require.True(t, bytes.HasSuffix(response, []byte("\r\n\r\n"+gatewaytest.SmallValue)), "the response is %q", response)
+	}
+}
+
+func openStream(t *testing.T, address string) *stream.Dialer {
+	dialer := stream.NewDialer(&http.Transport{}, "http://"+address)
+	t.Cleanup(dialer.Close)
+	return dialer
+}
+
+// The burst is several times a lane's window.
+func TestGetsThatWaitInTheBacklogAreAnswered(t *testing.T) {
+	_, address := startServer(t)
+	sendSmallGets(t, openStream(t, address), 4000)
+}
+
+// countRequestAllocations returns the profiled allocations of the code that runs once for each request.
+func countRequestAllocations() (count int64) {
+	runtime.GC() // The profile is that of the previous collection.
+	runtime.GC()
+	records := make([]runtime.MemProfileRecord, 1<<16)
+	recordCount, _ := runtime.MemProfile(records, true)
+	isPerRequest := regexp.MustCompile(`\.(callHandler|FinishRequest|finishStreamed|writeResponse|readStreamedHeader)$`)
+	for _, record := range records[:recordCount] {
+		var names []string
+		for frames, hasMore := runtime.CallersFrames(record.Stack()), true; hasMore; {
+			var frame runtime.Frame
+			frame, hasMore = frames.Next()
+			names = append(names, frame.Function)
+		}
+		isPooled := slices.ContainsFunc(names, func(name string) bool {
+			return strings.HasPrefix(name, "sync.(*Pool)") || strings.Contains(name, "/buffer.") || strings.Contains(name, "Batcher")
+		})
+		if slices.ContainsFunc(names, isPerRequest.MatchString) && !isPooled {
+			count += record.AllocObjects
+		}
+	}
+	return count
+}
+
+func TestGetOfASmallValueAllocatesNothing(t *testing.T) {
+	if information, _ := debug.ReadBuildInfo(); slices.Contains(information.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("with the race detector, pools drop their objects")
+	}
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	runtime.MemProfileRate = 1
+	const count = 2000
+	_, address := startServer(t)
+	dialer, connection := openStream(t, address), connect(t, address)
+	responses := bufio.NewReader(connection)
+	for name, sendGet := range map[string]func(){
+		"stream": func() { sendSmallGets(t, dialer, 1) },
+		"HTTP": func() {
+			_, err := fmt.Fprintf(connection, "GET /v1/keys/%s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer %s\r\n\r\n",
+				gatewaytest.SmallValueKey, gatewaytest.Tenants[0])
+			require.NoError(t, err)
+			response, err := http.ReadResponse(responses, nil)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, http.StatusOK, response.StatusCode)
+		},
+	} {
+		previousCount := countRequestAllocations()
+		for range count {
+			sendGet()
+		}
+		require.Less(t, countRequestAllocations()-previousCount, int64(count/2), name)
 	}
 }

@@ -176,3 +176,23 @@ func TestBothKindsOfWatcherGetEventsWhilePacingChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestTasksShareACoroutineUntilOneWaits(t *testing.T) {
+	loop := NewStepped()
+	defer loop.Close()
+	var tasks []*Task
+	var resumed Event
+	for index := range 4 {
+		loop.Go(func(task *Task) {
+			if tasks = append(tasks, task); index == 1 {
+				resumed.Wait(task)
+			}
+		})
+	}
+	loop.Step()
+	require.Len(t, tasks, 4)
+	require.True(t, tasks[0] == tasks[1] && tasks[1] != tasks[2] && tasks[2] == tasks[3])
+	resumed.Set()
+	loop.Step()
+	require.Len(t, tasks, 4)
+}
