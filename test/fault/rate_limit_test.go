@@ -14,6 +14,7 @@ import (
 )
 
 func TestClusterWideRateLimitHoldsOnAllGatewaysTogether(t *testing.T) {
+	testcluster.RequireFullSuite(t)
 	const limit, duration = 10, 20 * time.Second
 	s := &scenario{t: t, Cluster: testcluster.Start(t, func(options *testcluster.Options) {
 		options.DomainCount, options.ControlNodeCount, options.StorageNodeCount = 3, 3, 3

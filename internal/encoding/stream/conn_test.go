@@ -279,6 +279,20 @@ func TestLimitRefusesFloodsAndLeavesRoomForALightTenant(t *testing.T) {
 	}
 }
 
+func TestLightTenantHasRoomWhileAFloodIsAboveANewLimit(t *testing.T) {
+	runWithGateway(t, 1900, func(t *testing.T, g *fakeGateway) {
+		require.Equal(t, 950, g.countStarts("flood"))
+		g.send(newLimit(16))
+		require.Positive(t, g.countStarts("light"))
+		require.Zero(t, g.countStarts("flood"))
+		go func() {
+			for range g.received {
+				continue
+			}
+		}()
+	})
+}
+
 func TestCallsThatWaitForCreditTakeTurns(t *testing.T) {
 	runWithGateway(t, 0, func(t *testing.T, g *fakeGateway) {
 		results := make(chan error, 5)

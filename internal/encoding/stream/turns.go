@@ -23,10 +23,15 @@ type waitingCall struct {
 // hasRoomLocked reports whether the tenant may open another request.
 //
 // It may have as many as the stream has credit left, so one tenant takes at most half of that. While the gateway sets a
-// limit, it may exceed that the more, the fewer it has. So a tenant with few requests finds room beside any flood.
+// limit, it may exceed that the more, the fewer it has. With under half of the tenants' mean, it also has room
+// while a flood is still far above a new limit. So a tenant with few requests finds room beside any flood.
 func (c *Conn) hasRoomLocked(tenant string, now time.Time) bool {
 	openCount := c.openCounts[tenant]
-	return openCount < c.credit && (now.After(c.limitEndsAt) || len(c.calls) < c.limit+(c.limit+limitOvershoot)/(1+openCount))
+	if openCount >= c.credit || now.After(c.limitEndsAt) {
+		return openCount < c.credit
+	}
+	isLight := 2*(1+openCount)*len(c.openCounts) <= len(c.calls)
+	return isLight || len(c.calls) < c.limit+(c.limit+limitOvershoot)/(1+openCount)
 }
 
 // waitAndUnlock returns once the request has been sent or refused.

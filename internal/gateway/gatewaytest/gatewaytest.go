@@ -31,7 +31,11 @@ var Tenants = [...]string{"first", "second"}
 const ReadOnlyToken = "read-only"
 
 // Only these keys have a body: Value on a storage node, and SmallValue in the index leader's cache.
-const ValueKey, SmallValueKey, SmallValue = "with-value", "small", "a small value"
+const (
+	ValueKey      = "with-value"
+	SmallValueKey = "small"
+	SmallValue    = "a small value"
+)
 
 // Value is large enough for the gateway to reserve memory for it.
 var Value = bytes.Repeat([]byte("0123456789"), 6_000)

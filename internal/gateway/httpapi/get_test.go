@@ -168,6 +168,6 @@ func TestGetOfASmallValueAllocatesNothing(t *testing.T) {
 		for range count {
 			sendGet()
 		}
-		require.Less(t, countRequestAllocations()-previousCount, int64(count/2), name)
+		require.Less(t, countRequestAllocations()-previousCount, int64(count/4), name)
 	}
 }
