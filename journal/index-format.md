@@ -8,7 +8,7 @@ The goals were 110 bytes with all records, 8 µs, and about one disk read per lo
 | goal | state |
 |---|---|
 | one read per lookup; no limit of 990 tables | met, on 8 million keys with caches scaled down |
-| 110 bytes | **missed: 167**, from 174 in the same measurement. The heads are compact; the references are not. |
+| 110 bytes | 167 with compact heads alone, from 174 in the same measurement. [Compact references](compact-references.md) followed. |
 | 8 µs | **missed; unchanged.** No format with a stored reference came near it. |
 
 `experiments/large-index/layout` made the figures below: one Pebble database with the product's options, the 38-byte keys of `certkv bench`, no metadata, and 8.4 million keys, because the disk had no room for more.
@@ -52,7 +52,7 @@ A limit per store would have to divide the descriptors among stores of very diff
 - The plan was to remove the last level's filters. That makes a lookup of an absent key, and so every put of a new key, 15 µs dearer, also in the small stores that most clusters have.
   So the filters are still written, and **read only while a node's tables are at most 16 times its block cache**: up to about 5 GiB with the defaults. They cost 1.25 bytes per record.
 - [large-index](large-index.md) had concluded that these filters do not cause the cliff. With its 17 layers the upper levels' filters were enough to cause it. With 4 layers they are not.
-- 16 KiB blocks win only with 0.5 bytes of cache per key, and read 2.5 times the bytes otherwise. The default cache grows to 2.6 bytes per key, so the blocks stay at 4 KiB. **Check this again when the references shrink**, because the growth follows the tables' bytes.
+- 16 KiB blocks win only with 0.5 bytes of cache per key, and read 2.5 times the bytes otherwise. The default cache grows to 2.6 bytes per key, so the blocks stay at 4 KiB. The growth follows the tables' bytes, and [still suffices](compact-references.md#the-block-cache) with compact references.
 - Larger index blocks gain nothing. No compression above the last level gave 36.0 µs per overwrite against 38.4, in one run and within the noise. Keys with metadata would lose by it.
 - zstd shrinks today's references from 85.3 to 72.0 bytes, and no other record. Its CPU was not measured.
 
@@ -158,9 +158,9 @@ With all rules, four scenarios are exhausted without a violation (17.8 million s
 Only the scan meets both goals, and it changes no storage node. But it cannot serve `from_hash`, and it delays every repair, so repair would have to start from the members' inventories.
 **While `from_hash` works for every value, 8 µs is out of reach with Pebble's memtable.** 110 bytes are not.
 
-## What remains: compact references
+## The plan for compact references
 
-They were not built, because each point below changes a promise or a protocol, and a part of them is not safe alone. In this order, each step is complete by itself:
+[compact-references](compact-references.md) has what was built. They were left for later, because each point below changes a promise or a protocol, and a part of them is not safe alone. In this order, each step is complete by itself:
 
 1. **Fingerprints on the wire, over today's records.** Log a key per group at level 3, with `feature_level`, in `Ownership`; salvage may draw a new one only while step 4 is not done. `ListReferencesResponse` carries it.
    `reconcile` matches each list with its own key, and a list without a known format is incomplete. Lists fall from 36 to about 13 bytes per body.
