@@ -92,7 +92,7 @@ type unnamedLoss struct {
 }
 
 func parseUnnamedLoss(t *testing.T, report string) (loss unnamedLoss) {
-	for _, match := range regexp.MustCompile(`has lost about (\d+) further keys`).FindAllStringSubmatch(report, -1) {
+	for _, match := range regexp.MustCompile(`(?:has lost about|references suggest at least) (\d+)`).FindAllStringSubmatch(report, -1) {
 		count, err := strconv.Atoi(match[1])
 		require.NoError(t, err)
 		loss.count += count

@@ -44,10 +44,21 @@ func (c *call) parseMissingCursor() (cursor missingCursor, err error) {
 		return cursor, nil
 	}
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err := cmp.Or(err, json.Unmarshal(data, &cursor)); err != nil {
-		return cursor, root.Refuse(root.ReasonInvalid, "cursor is not the cursor of a previous response: %v", err)
+	if cmp.Or(err, json.Unmarshal(data, &cursor)) != nil || !cursor.isValid(c.state.Map.ListIndexGroups()) {
+		return cursor, root.Refuse(root.ReasonInvalid, "cursor is %.40q, expected the cursor of a previous response", text)
 	}
 	return cursor, nil
+}
+
+func (c *missingCursor) isValid(groupIDs []uint32) bool {
+	for _, scan := range []keyScan{c.Missing, c.Unconfirmed} {
+		for groupID, key := range scan {
+			if len(key) == 0 || !slices.Contains(groupIDs, groupID) {
+				return false
+			}
+		}
+	}
+	return len(c.Missing)+len(c.Unconfirmed) > 0
 }
 
 func listMissing(c *call) (int, any, error) {

@@ -31,8 +31,9 @@ def check_scenario():
 
         page = cluster.admin.send_request("GET", "/v1/admin/missing").parse_json()
         assert_behavior(page["is_truncated"] and page.get("cursor"), f"the first page claims to be complete: {page}")
-        status = cluster.admin.send_request("GET", "/v1/admin/missing?cursor=%21").status
-        assert_behavior(status == 400, f"a malformed cursor has {status=}")
+        for cursor in ("%21", "e30", "eyJNaXNzaW5nIjp7Ijk5IjoiWVE9PSJ9fQ"):  # not base64, {}, and one for group 99
+            status = cluster.admin.send_request("GET", f"/v1/admin/missing?cursor={cursor}").status
+            assert_behavior(status == 400, f"{cursor=} has {status=}")
         environment = {**os.environ, "CERTKV_ENDPOINTS": f"http://{cluster.get_address('g0')}", "CERTKV_ADMIN_TOKEN": cluster.admin.token}
         result = subprocess.run([cluster.binary, "missing", "--json"], env=environment, capture_output=True, text=True, timeout=120)
         listed = json.loads(result.stdout)

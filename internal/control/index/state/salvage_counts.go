@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/consensus/salvage"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
@@ -54,7 +55,7 @@ func (s *Salvager) countRecordedKeys() (keyCounts, error) {
 	})
 }
 
-// describeTenantLosses follows the rebuild. It has a line for each tenant that lost more keys than were named.
+// describeTenantLosses follows the rebuild. It has a line for each tenant that may have lost more keys than were named.
 func (s *Salvager) describeTenantLosses(counts keyCounts) (losses []string) {
 	var lostSpans keyspan.Set
 	for _, span := range s.unknown.GetSpans().Clip(headSpan) {
@@ -70,10 +71,22 @@ func (s *Salvager) describeTenantLosses(counts keyCounts) (losses []string) {
 			name, ranges = fmt.Sprintf("tenant id %016x", tenant.tenantID), lostSpans.Clip(keyspan.ForTenant(tenant.tenantID))
 		}
 		accountedCount := s.Tenants.GetUsage(tenant.tenantID).KeyCount + tenant.namedCount
-		if len(ranges) > 0 && tenant.recordedCount > accountedCount && !s.Tenants.IsDeleted(serial) {
+		unnamedCount := tenant.recordedCount - min(accountedCount, tenant.recordedCount)
+		switch {
+		case len(ranges) == 0 || s.Tenants.IsDeleted(serial):
+		case !s.canCountKeys():
+			losses = append(losses, fmt.Sprintf("%s may have lost an unknown number of further keys in %d of these ranges; the readable references suggest at least %d",
+				name, len(ranges), unnamedCount))
+		case unnamedCount > 0:
 			losses = append(losses, fmt.Sprintf("%s has lost about %d further keys in %d of these ranges, which no readable record names",
-				name, tenant.recordedCount-accountedCount, len(ranges)))
+				name, unnamedCount, len(ranges)))
 		}
 	}
 	return losses
+}
+
+// canCountKeys is false if unreadable references could offset the lost heads in countRecordedKeys.
+func (s *Salvager) canCountKeys() bool {
+	hasUnknownRecords := func(prefix byte) bool { return s.unknown.GetSpans().Overlaps(salvage.GetKindSpan(prefix, prefix)) }
+	return s.hasUsage || !hasUnknownRecords(store.ReferencePrefix) && !hasUnknownRecords(store.CompactReferencePrefix)
 }

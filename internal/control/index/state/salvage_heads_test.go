@@ -144,7 +144,12 @@ func TestSalvageThatLosesTheFingerprintKeyKeepsItsNewOne(t *testing.T) {
 }
 
 func TestSalvageCountsTheKeysThatOnlyCompactReferencesRecord(t *testing.T) {
-	for _, hasUsage := range []bool{true, false} {
+	const counted = "tenant id 0000000000000007 has lost about 2 further keys in 1 of these ranges, which no readable record names"
+	const uncounted = "tenant id 0000000000000007 may have lost an unknown number of further keys in 1 of these ranges; the readable references suggest at least 0"
+	for _, test := range []struct {
+		hasUsage, hasReferences bool
+		expected                string
+	}{{true, false, counted}, {false, true, counted}, {false, false, uncounted}} {
 		f := newReplayFixture(t)
 		f.applyEntry(&wire.IndexEntry{FeatureLevel: release.FeatureLevel3})
 		for index, name := range []string{"a", "b", "c", "d"} {
@@ -154,11 +159,15 @@ func TestSalvageCountsTheKeysThatOnlyCompactReferencesRecord(t *testing.T) {
 		makeHeadKey := func(name string) []byte { return store.AppendHeadKey(nil, wire.AppendIndexKey(nil, 7, []byte(name))) }
 		require.NoError(t, f.next.store.DB.DeleteRange(makeHeadKey("a"), makeHeadKey("c"), pebble.NoSync))
 		f.unknown.AddSpan(&wire.Span{Start: makeHeadKey("a"), End: makeHeadKey("d")})
-		f.hasUsage = hasUsage
+		if f.hasUsage = test.hasUsage; !test.hasReferences {
+			references := store.GetPrefixBounds(store.CompactReferencePrefix)
+			require.NoError(t, f.next.store.DB.DeleteRange(references.Lower, references.Upper, pebble.NoSync))
+			f.unknown.AddSpan(&wire.Span{Start: references.Lower, End: references.Upper})
+		}
 		losses, err := f.CompleteState()
 		require.NoError(t, err)
 		require.Equal(t, [][]byte{makeHeadKey("c")[1:]}, f.lostKeys)
 		losses = slices.DeleteFunc(losses, func(loss string) bool { return !strings.Contains(loss, "further keys") })
-		require.Equal(t, []string{"tenant id 0000000000000007 has lost about 2 further keys in 1 of these ranges, which no readable record names"}, losses)
+		require.Equal(t, []string{test.expected}, losses)
 	}
 }
