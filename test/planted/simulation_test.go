@@ -63,7 +63,7 @@ var simulatedDefects = []struct {
 		"recent pass deletes older bodies", "", simulation.SafeDeletion,
 		substitution{
 			"storage/reconcile/recent.go", "		current.missing = r.selectAbsent(references)",
-			"slices.SortFunc(references, compareReferences)\nr.deleteUnlisted(current.order.prefix, &referenceList{references: references}, epochFloor)\ncurrent.missing = r.selectAbsent(references)",
+			"slices.SortFunc(references, compareReferences)\nr.deleteUnlisted(current, &referenceList{references: references}, epochFloor)\ncurrent.missing = r.selectAbsent(references)",
 		},
 	},
 	{

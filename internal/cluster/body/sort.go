@@ -7,9 +7,11 @@ import (
 	"slices"
 )
 
+const maxComparedBucketSize = 16
+
 // SortByID returns items in the order of their storage ids, which must share their first prefixLength bits, at most 32.
-// Ids are uniform, so a counting sort by the next bits leaves buckets of a few items. It calls onStep once per item
-// in each of its two passes, and for each comparison.
+// A counting sort by the next bits leaves buckets of a few items, except where ids share a chosen prefix: those buckets
+// are sorted again. It calls onStep once per item in each pass, and for each comparison.
 func SortByID[T any](items []T, prefixLength uint8, getID func(*T) *StorageID, onStep func()) []T {
 	bucketBits := bits.Len(uint(len(items) / 2))
 	getBucket := func(item *T) uint64 {
@@ -37,7 +39,11 @@ func SortByID[T any](items []T, prefixLength uint8, getID func(*T) *StorageID, o
 	}
 	start := int32(0)
 	for _, end := range ends {
-		slices.SortFunc(sorted[start:end], compare)
+		if bucket, sharedLength := sorted[start:end], int(prefixLength)+bucketBits; len(bucket) > maxComparedBucketSize && sharedLength <= 32 {
+			copy(bucket, SortByID(bucket, uint8(sharedLength), getID, onStep))
+		} else {
+			slices.SortFunc(bucket, compare)
+		}
 		start = end
 	}
 	return sorted

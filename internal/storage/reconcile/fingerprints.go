@@ -10,6 +10,9 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
+// In a smaller set, such as the gain of a second list, most ids fail a search for their prefix, which is cheaper than their hash.
+const maxPrefixCheckedValues = 1024
+
 // fingerprintSet joins lists whose index groups may have different keys. It matches an id under each of the keys, and so
 // matches at least the ids that each list matches under its own.
 type fingerprintSet struct {
@@ -58,8 +61,20 @@ func (s *fingerprintSet) findValue(fingerprint body.Fingerprint) (position int, 
 	return slices.BinarySearchFunc(s.values, fingerprint, body.CompareFingerprints)
 }
 
+// hasPrefixOf reports whether a value has the prefix of id.
+func (s *fingerprintSet) hasPrefixOf(id body.StorageID) bool {
+	const prefixSize = body.FingerprintPrefixLength / 8
+	var lowest body.Fingerprint
+	copy(lowest[:prefixSize], id[:])
+	position, _ := s.findValue(lowest)
+	return position < len(s.values) && bytes.HasPrefix(s.values[position][:], id[:prefixSize])
+}
+
 // matchID calls onMatch, unless it is nil, with the position of each value that id matches.
 func (s *fingerprintSet) matchID(id body.StorageID, onMatch func(position int)) (isMatch bool) {
+	if len(s.values) < maxPrefixCheckedValues && !s.hasPrefixOf(id) {
+		return false
+	}
 	for index := range s.keys {
 		if position, isFound := s.findValue(s.keys[index].ComputeFingerprint(id)); isFound {
 			if isMatch = true; onMatch != nil {

@@ -39,26 +39,39 @@ func (r *Reconciler) MatchFingerprints(request *wire.MatchFingerprintsRequest) (
 		requested.addKeys(body.FingerprintKey(key))
 	}
 	requested.values = appendFingerprints(nil, request.Fingerprints)
-	references := encodeReferences(r.listMatches(prefix, &requested, nil))
-	if digest := body.Sum(references); bytes.Equal(digest[:], request.Digest) {
-		references = nil
+	matches := r.listMatches(prefix, &requested, nil)
+	if bytes.Equal(computeDigest(matches), request.Digest) {
+		return &wire.MatchFingerprintsResponse{}, nil
 	}
-	return &wire.MatchFingerprintsResponse{References: references}, nil
+	r.fillSizes(matches)
+	return &wire.MatchFingerprintsResponse{References: encodeReferences(matches)}, nil
 }
 
-// listMatches returns the stored bodies that match set, in order.
+// listMatches returns the stored bodies that match set, in order and without sizes.
 func (r *Reconciler) listMatches(prefix body.Prefix, set *fingerprintSet, onMatch func(position int)) (matches []reference) {
 	ids := r.config.Store.List(prefix)
 	work := r.config.CPUThrottle.StartWork()
 	defer work.Pause()
+	matches = make([]reference, 0, min(len(ids), len(set.values)))
 	for _, id := range ids {
 		work.CountStep()
 		if set.matchID(id, onMatch) {
-			size, _ := r.config.Store.Size(id)
-			matches = append(matches, reference{id, uint32(size)})
+			matches = append(matches, reference{id: id})
 		}
 	}
 	return matches
+}
+
+func (r *Reconciler) fillSizes(stored []reference) {
+	for index := range stored {
+		size, _ := r.config.Store.Size(stored[index].id)
+		stored[index].size = uint32(size)
+	}
+}
+
+func computeDigest(matches []reference) []byte {
+	digest := body.Sum(concatenateIDs(matches))
+	return digest[:]
 }
 
 // silentPeers are the nodes whose MatchFingerprints has failed. They are not asked again, so that each costs one timeout.
@@ -98,7 +111,11 @@ func (r *Reconciler) resolvePage(ctx context.Context, current *pass, page *finge
 	prefix, isResolved := current.order.prefix, make([]bool, len(page.values))
 	markResolved := func(position int) { isResolved[position] = true }
 	matches := r.listMatches(prefix, page, markResolved)
-	request := buildMatchRequest(prefix, page, matches)
+	unreadable := r.selectAbsent(matches)
+	r.fillSizes(unreadable)
+	current.missing, _ = mergeReferences(current.missing, unreadable)
+	r.selectMatches(page, current.missing, markResolved) // A full reference may name the same body.
+	request := buildMatchRequest(prefix, page)
 	timeout := minMatchTimeout + time.Duration(max(len(page.values), current.listedCount))*matchTimeoutPerFingerprint
 	clusterMap := r.config.GetMap()
 	previousMembers := clusterMap.FindPlacementGroup(prefix.GetFirstID()).GetPreviousMembers()
@@ -106,16 +123,17 @@ func (r *Reconciler) resolvePage(ctx context.Context, current *pass, page *finge
 		if !clusterMap.IsUp(nodeID) && policy == healthySources {
 			continue
 		}
+		request.Digest = computeDigest(matches)
 		theirs, isAnswered := r.fetchMatches(ctx, nodeID, request, timeout, silent)
 		// The members' reports make a previous member drop its copies.
 		if !isAnswered && clusterMap.IsUp(nodeID) && slices.Contains(previousMembers, nodeID) {
 			current.isUncompared = true
 		}
-		matches, _ = mergeReferences(matches, theirs)
+		var gained []reference
+		matches, gained = mergeReferences(matches, theirs)
+		current.missing, _ = mergeReferences(current.missing, r.selectAbsent(r.selectMatches(page, gained, markResolved)))
 	}
-	absent := slices.DeleteFunc(r.selectAbsent(matches), func(match reference) bool { return !page.matchID(match.id, nil) })
-	current.missing, _ = mergeReferences(current.missing, absent)
-	r.markKnownBodies(page, slices.Concat(current.missing, matches), isResolved)
+	current.matches, _ = mergeReferences(current.matches, matches)
 	for position, fingerprint := range page.values {
 		if !isResolved[position] {
 			remaining = append(remaining, fingerprint)
@@ -124,24 +142,20 @@ func (r *Reconciler) resolvePage(ctx context.Context, current *pass, page *finge
 	return remaining
 }
 
-// markKnownBodies requires that each of known is stored or among the missing bodies of the pass.
-func (r *Reconciler) markKnownBodies(page *fingerprintSet, known []reference, isResolved []bool) {
-	if !slices.Contains(isResolved, false) {
-		return
-	}
+func (r *Reconciler) selectMatches(page *fingerprintSet, candidates []reference, onMatch func(position int)) (matches []reference) {
 	work := r.config.CPUThrottle.StartWork()
 	defer work.Pause()
-	for _, candidate := range known {
+	for _, candidate := range candidates {
 		work.CountStep()
-		page.matchID(candidate.id, func(position int) { isResolved[position] = true })
+		if page.matchID(candidate.id, onMatch) {
+			matches = append(matches, candidate)
+		}
 	}
+	return matches
 }
 
-func buildMatchRequest(prefix body.Prefix, page *fingerprintSet, matches []reference) *wire.MatchFingerprintsRequest {
-	digest := body.Sum(encodeReferences(matches))
-	request := &wire.MatchFingerprintsRequest{
-		Prefix: prefix.Encode(), Digest: digest[:], Fingerprints: make([]byte, 0, len(page.values)*body.FingerprintSize),
-	}
+func buildMatchRequest(prefix body.Prefix, page *fingerprintSet) *wire.MatchFingerprintsRequest {
+	request := &wire.MatchFingerprintsRequest{Prefix: prefix.Encode(), Fingerprints: make([]byte, 0, len(page.values)*body.FingerprintSize)}
 	for index := range page.keys {
 		request.FingerprintKeys = append(request.FingerprintKeys, page.keys[index][:])
 	}

@@ -33,6 +33,8 @@ type pass struct {
 	// unresolved has the fingerprints whose bodies the pass has yet to identify. listedCount is that of the first list.
 	unresolved  fingerprintSet
 	listedCount int
+	// matches are the bodies that are known to match a listed fingerprint, so that the deletion need not hash them again.
+	matches []reference
 	// firstSnapshots are the fenced snapshots of the first list.
 	firstSnapshots []ReplicaResponse
 	// isUncompared: a previous member that is up has not answered, and may hold a body with a stored one's fingerprint.
@@ -101,7 +103,7 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 	for index, current := range passes {
 		current.isComplete = lists[index].isComplete && !current.isUncompared
 		if lists[index].isComplete && ctx.Err() == nil {
-			if !r.deleteUnlisted(current.order.prefix, &lists[index], current.epochFloor) {
+			if !r.deleteUnlisted(current, &lists[index], current.epochFloor) {
 				current.isComplete = false
 			}
 		}
@@ -212,12 +214,15 @@ func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epo
 
 // deleteUnlisted deletes the copies that a complete list lacks. It reports false if the store failed, or the
 // history is in doubt.
-func (r *Reconciler) deleteUnlisted(prefix body.Prefix, list *referenceList, epochFloor uint64) bool {
-	ids := r.config.Store.List(prefix)
+func (r *Reconciler) deleteUnlisted(current *pass, list *referenceList, epochFloor uint64) bool {
+	ids, matches := r.config.Store.List(current.order.prefix), current.matches
 	work := r.config.CPUThrottle.StartWork()
 	unlisted := slices.DeleteFunc(ids, func(id body.StorageID) bool {
 		work.CountStep()
-		return list.hasBody(id)
+		for len(matches) > 0 && compareIDs(&matches[0].id, &id) < 0 {
+			matches = matches[1:]
+		}
+		return len(matches) > 0 && matches[0].id == id || list.hasBody(id)
 	})
 	work.Pause()
 	err := r.deleteUnpinned(unlisted, epochFloor)
