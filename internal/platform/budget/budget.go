@@ -20,7 +20,7 @@ const (
 	Urgent
 )
 
-// The fractions of its full rate that work keeps, so it always finishes. Only a saturation defers it, for some seconds.
+// The fractions of its full rate that work keeps, so it always finishes. A saturation defers normal work and scans for a bounded time.
 const (
 	MinShare       = 1.0 / 32
 	MinUrgentShare = 1.0 / 8
@@ -94,11 +94,11 @@ func (b *Budget) RecordWrite(elapsed time.Duration) {
 
 // UseShare returns the share for work of priority, which the caller is about to do.
 func (b *Budget) UseShare(priority Priority, now time.Time) float64 {
-	return b.useShare(priority, MinShare, now)
+	return b.useShare(priority, MinShare, priority == Normal, now)
 }
 
-// useShare is UseShare for work that keeps minShare.
-func (b *Budget) useShare(priority Priority, minShare float64, now time.Time) float64 {
+// useShare is UseShare for work that keeps minShare, unless it isDeferrable and the cores are saturated.
+func (b *Budget) useShare(priority Priority, minShare float64, isDeferrable bool, now time.Time) float64 {
 	if b == nil {
 		return 1
 	}
@@ -112,7 +112,10 @@ func (b *Budget) useShare(priority Priority, minShare float64, now time.Time) fl
 	case share < 1 && now.Sub(b.urgentUsedAt) < updateInterval:
 		share *= displacedFraction
 	}
-	return max(share, minShare) * b.updateSaturationFactor(now)
+	if isDeferrable {
+		return max(share, minShare) * b.updateSaturationFactor(now)
+	}
+	return max(share, minShare)
 }
 
 // ObserveSaturationFactor returns the fraction of its rate for work that has no share, because it must keep up with the writes.
@@ -146,7 +149,7 @@ func (b *Budget) GetMaxSlowdown() float64 {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return (1 - b.reduction) / MinShare
+	return (1 - b.reduction) / (MinShare * minSaturationFactor)
 }
 
 // ComputePause returns the additional pause after work that takes duration at its full rate.
@@ -157,9 +160,9 @@ func (b *Budget) ComputePause(priority Priority, duration time.Duration, now tim
 // NewThrottle returns a throttle whose full rate is a quarter of coreCount cores. A node has one for each priority.
 func (b *Budget) NewThrottle(priority Priority, coreCount int) *pace.Throttle {
 	if priority == Urgent {
-		return pace.NewScaledThrottle(coreCount, func(now time.Time) float64 { return b.UseShare(Urgent, now) })
+		return pace.NewScaledThrottle(coreCount, func(now time.Time) float64 { return b.useShare(Urgent, MinShare, true, now) })
 	}
-	getShare := func(now time.Time) float64 { return b.useShare(Normal, minYieldingShare, now) }
+	getShare := func(now time.Time) float64 { return b.useShare(Normal, minYieldingShare, true, now) }
 	return pace.NewYieldingThrottle(coreCount, getShare, NewLowPriorityThreads().RunJob)
 }
 

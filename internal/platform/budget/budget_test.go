@@ -95,7 +95,7 @@ func TestBusyCoresLowerTheShareOnlyOfANodeWithRequests(t *testing.T) {
 	node, idleFraction := newTestNode(), 0.5
 	node.simulateCores(&idleFraction)
 	require.InDelta(t, 1, node.runWorkAt(20, time.Millisecond), 0)
-	idleFraction = 0.15
+	idleFraction = 0.2
 	require.InDelta(t, MinShare, node.runWorkAt(5, time.Millisecond), 0)
 	for range 5 {
 		node.now = node.now.Add(updateInterval)
@@ -140,7 +140,7 @@ func TestOnlyNormalWorkAtAReducedShareRunsAtLowPriority(t *testing.T) {
 	require.Equal(t, ownNiceness, measureNiceness(nil))
 }
 
-func TestSaturatedCoresDeferAllWorkForABoundedTime(t *testing.T) {
+func TestSaturatedCoresDeferNormalWorkForABoundedTime(t *testing.T) {
 	node, idleFraction := newTestNode(), 0.2
 	node.simulateCores(&idleFraction)
 	node.serveWithoutWork(time.Millisecond)
@@ -148,7 +148,8 @@ func TestSaturatedCoresDeferAllWorkForABoundedTime(t *testing.T) {
 
 	idleFraction = 0.05
 	require.InDelta(t, MinShare*minSaturationFactor, node.runWorkAt(1, time.Millisecond), 0)
-	require.InDelta(t, MinUrgentShare*minSaturationFactor, node.UseShare(Urgent, node.now), 0)
+	require.InDelta(t, MinUrgentShare, node.UseShare(Urgent, node.now), 0, "last copies and moves")
+	require.GreaterOrEqual(t, node.GetMaxSlowdown(), 1/minSaturationFactor)
 	require.InDelta(t, minSaturationFactor, node.ObserveSaturationFactor(node.now), 0)
 	idleFraction = 0.2
 	require.InDelta(t, MinShare, node.runWorkAt(3, time.Millisecond), 0)

@@ -63,7 +63,7 @@ func (l *Limiter) Charge(byteCount int) {
 
 // tryAdmit returns 0 if it admitted byteCount bytes, and otherwise the time until the next attempt.
 func (l *Limiter) tryAdmit(now time.Time, priority Priority, byteCount int) time.Duration {
-	rate := l.GetBytesPerSecond() * l.Budget.useShare(priority, minRateShare, now)
+	rate := l.GetBytesPerSecond() * l.Budget.useShare(priority, minRateShare, priority == Normal, now)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if elapsed := now.Sub(l.lastRefill); elapsed > 0 {

@@ -3,19 +3,19 @@ package budget
 import "time"
 
 const (
-	// With fewer idle cores, a gateway's backlog grows by the millisecond, and waiting requests cost more than others.
-	saturatedIdleFraction    = 0.1
+	// A saturated cluster leaves about an eighth of its cores idle, between its threads' wakeups.
+	saturatedIdleFraction    = 0.17
 	saturationSampleInterval = 150 * time.Millisecond
 	// An older sample says nothing about the present.
 	maxSaturationSampleAge = 2 * time.Second
 
-	minSaturationFactor = 1.0 / 8
-	// Work is deferred for at most maxDeferral at a time. In the long run it loses at most a third of its time.
-	maxDeferral          = 5 * time.Second
+	minSaturationFactor = 1.0 / 4
+	// Work is deferred for at most maxDeferral at a time. In the long run it is deferred for at most a third of the time.
+	maxDeferral          = 20 * time.Second
 	deferralRecoveryRate = 0.5
 )
 
-// saturation defers all background work, even below its minimum share, while the cores of a node with requests are full.
+// saturation defers background work, even below its minimum share, while the cores of a node with requests are full.
 // That lets a backlog drain. The deferral is bounded, so work also finishes in a lasting overload.
 type saturation struct {
 	coreTimes CoreTimes
