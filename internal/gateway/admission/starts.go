@@ -172,8 +172,8 @@ func (q *startQueue) startChunk() {
 	}
 }
 
-// updateLanes lets new requests overtake the backlog at high rates. Waiting adds half to the cost of a cached get, so if
-// all of them waited, a backlog would outlast its overload. Waiters still get a chunk of each cycle.
+// updateLanes lets new requests overtake the backlog at high rates. A request that has waited has left the CPU's cache, so if
+// all of them waited, a backlog could outlast its overload. Waiters still get a chunk of each cycle.
 func (q *startQueue) updateLanes(now eventloop.Instant) {
 	var rate float64
 	for _, l := range q.turns {
