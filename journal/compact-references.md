@@ -53,17 +53,21 @@ while one body has a single copy, until the next audit. A previous member that i
 The simulation gives its groups two fingerprint keys. Its I4 oracle catches six planted defects within the first four seeds: a migration, an import or a list that omits references, keys that share one,
 a member that matches with one key, and a move that loses the key.
 
-`measure-repair.py`: 400,000 bodies on each of 3 storage nodes, old and new in turns, three times, with 1% of steal time.
+`measure-repair.py`: 400,000 bodies on each of 3 storage nodes, the versions in turns, three times, with under 1% of steal time. The last version also has 20 minutes of other changes, among them the order of pulls.
 
 | | time, s | control CPU, s | storage CPU, s |
 |---|---|---|---|
-| refill of an empty node, before | 3.1, 2.9, 2.6 | 1.99, 1.75, 1.61 | 2.79, 2.88, 2.82 |
-| after | 3.6, 3.7, 3.7 | **0.50, 0.38, 0.40** | 5.19, 5.37, 5.26 |
-| `certkv reconcile`, which also scrubs the index, before | 2.1, 2.3, 2.3 | 1.47, 2.47, 1.74 | 1.40, 1.47, 1.43 |
-| after | 4.2, 3.5, 3.4 | 3.55, 3.53, 3.59 | 5.79, 5.50, 5.53 |
+| refill of an empty node: full references | 2.6, 2.6, 2.6 | 1.50, 2.29, 1.09 | 2.39, 2.47, 2.33 |
+| fingerprints, first version | 3.4, 3.4, 3.2 | 0.36, 0.38, 0.39 | 4.45, 4.55, 4.53 |
+| **with fewer hashes** | 2.8, 3.0, 2.8 | 0.61, 0.86, 0.66 | 3.82, 3.66, 3.69 |
+| `certkv reconcile`, which also scrubs the index: full references | 2.1, 2.4, 2.4 | 1.38, 1.59, 1.69 | 1.18, 1.25, 1.20 |
+| fingerprints, first version | 3.1, 3.1, 3.0 | 2.79, 2.83, 2.73 | 4.85, 4.85, 4.74 |
+| **with fewer hashes** | 2.7, 2.7, 2.6 | 2.32, 2.10, 2.37 | 3.58, 3.52, 3.65 |
 
-So the work moved from the few control nodes, whose lists shrink from 36 to 10 bytes per body, to the many storage nodes. I had not expected an audit to cost those four times as much: each body is hashed and looked up twice by its own node,
-and once for each other member. For 6 billion copies per hour, that is 8 of 1,200 storage cores in place of 2 (extrapolated). A scrub now computes up to four keyed sums per head, at 0.19 µs each, which probably explains the control nodes' rise.
+So the work moved from the few control nodes, whose lists shrink from 36 to 10 bytes per body, to the many storage nodes. I had not expected an audit to cost those four times as much: each body was hashed and looked up twice by its own node,
+and once for each other member. Now the deletion reuses the earlier matches, sizes are read only if digests differ, one holder sends an empty member its ids, and the sort handles chosen prefixes. These were measured only together.
+An audit still costs three times as much. For 6 billion copies per hour, that is 5 of 1,200 storage cores in place of 1.7 (extrapolated).
+A scrub computes up to four keyed sums per head, at 0.19 µs each, which probably explains the control nodes' rise.
 
 ## Readers that lost the key
 
@@ -74,16 +78,18 @@ and once for each other member. For 6 billion copies per hour, that is 8 of 1,20
 - **Lists** include unowned keys. The fresh lists before a report of missing bodies omit up to 262,144 of them. Without the bound, such a list could outlast its timeout for a whole large move, and each retry would occupy a scan worker.
   I first sent that option always, and 33871786 refuses unknown fields, which would have hidden missing bodies during an upgrade.
 - **A rebuild** marks the needed records and removes the rest, as it does for hints.
-- **A salvage** counts the keys that it cannot name, from the usage or else from the references. If it loses the ownership record, it must also *keep* level 3: otherwise the next entry would log a new key, under which no stored reference matches.
+- **A salvage** counts the keys that it cannot name, from the usage or else from the references. At first, unreadable references offset the lost heads, and 88 lost keys were reported as none; it now says that the number is unknown. If it loses the ownership record, it must also *keep* level 3: otherwise the next entry would log a new key, under which no stored reference matches.
 
 ## The migration
 
 A step converts a head and its reference in one entry. The rate is now what finishes a group in 2 hours, between 2,000 and 20,000 keys/s, so small groups keep the rate at which no disturbance was measurable.
-A group of 133 million keys needs at least 2 hours in place of 18 (calculated), and more by the commit latency between its steps. Rates above 10,000 keys/s were not run.
+A group of 133 million keys needs at least 2 hours in place of 18 (calculated), and more by the commit latency between its steps. Rates above 2,000 keys/s were not run with references.
+
+`measure-migration.sh` converted 150,000 keys of 33871786 under 4,000 requests/s, and resumed after a SIGKILL of all control nodes. No answer was wrong. The p99 of gets was 4 to 9 ms during the migration and 6 to 21 ms after it, on a busy machine.
 
 ## The memtable
 
-Values of up to 8 KiB, one run per row, each against a baseline that ran beside it. Steal time was up to 12%, so only the first two rows differ from the noise.
+Values of up to 8 KiB, one run per row, each against a baseline that ran beside it. Steal time was up to 10%, so only the first two rows differ from the noise.
 
 | variant | µs | baseline |
 |---|--:|--:|
@@ -99,7 +105,7 @@ The baseline of 50.0 also wrote a profile: flushes and compactions took 57% of t
 Nothing was adopted. Large batches need references to lag behind their heads, with an overlay for every list and a replay after a crash. `SingleDelete` is wrong as soon as a damaged leader's copy causes a second `Set`.
 
 On `writes` with 125,000 keys at 12,000 requests/s, the servers did 5,705, 5,141, 4,880 and 5,278 requests per CPU-second before, and 6,008, 4,750, 5,234 and 5,640 after, in turns: 3% more on average, and within the noise.
-The generator shared its cores, steal time was 4%, and both versions missed the latency limits.
+The generator shared its cores, steal time was 3%, and both versions missed the latency limits.
 
 ## The block cache
 

@@ -52,5 +52,5 @@ With the nonce, 24 seeds ran 455 passes, and three planted defects are caught by
 
 ## Measured
 
-`gateway_crash_lists_all_references.py`, with 20,000 keys on a busy machine: 33871786 scans 160,000 references after each crash, and this design none. In two further crashes, the status was degraded for 1.1 s after the
+`gateway_crash_lists_all_references.py`, with 20,000 keys on a busy machine: 33871786 scans 160,000 references after each crash, and this design none, also with 500,000 keys. `certkv status --wait` succeeds 8 to 9 s after the gateway's start in both releases. In two further crashes, the status was degraded for 1.1 s after the
 gateway's registration, of which the delay of a fence is 1 s.
