@@ -49,6 +49,7 @@ type workload struct {
 	transferTime time.Duration
 	// After closeTimeout, the client sends a FIN. headerTimeout is known to the scheduler.
 	closeTimeout, headerTimeout time.Duration
+	isCrowding                  bool
 
 	offeredCount, goodCount, lateCount, refusedCount int
 	maxRefusalTime                                   time.Duration
@@ -111,6 +112,7 @@ func (m *model) serveRequest(task *eventloop.Task, w *workload, tenantID uint64)
 		defer timer.Stop()
 	}
 	request := Request{TenantID: tenantID, Task: task, Client: client, Deadline: arrivedAt.Add(limits.AnswerTimeout), Timeout: w.headerTimeout}
+	request.IsCrowding = w.isCrowding
 	slot, err := startRequest(m.Scheduler, request, b.laneID)
 	defer slot.Release()
 	if err == nil {
@@ -230,10 +232,11 @@ func TestWindowDoesNotLimitALoadBelowCapacity(t *testing.T) {
 
 func TestWaiterLeavesAtItsTimeout(t *testing.T) {
 	for expected, w := range map[time.Duration]*workload{
-		300 * time.Millisecond:   {headerTimeout: 300 * time.Millisecond},
-		400 * time.Millisecond:   {closeTimeout: 400 * time.Millisecond},
-		minWait:                  {closeTimeout: time.Millisecond}, // a client that half-closes
-		limits.AnswerTimeout / 2: {},
+		300 * time.Millisecond:     {headerTimeout: 300 * time.Millisecond},
+		400 * time.Millisecond:     {closeTimeout: 400 * time.Millisecond},
+		minWait:                    {closeTimeout: time.Millisecond}, // a client that half-closes
+		minWait + time.Millisecond: {isCrowding: true},
+		limits.AnswerTimeout / 2:   {},
 	} {
 		runModel(t, func(t *testing.T, m *model) {
 			stalled := &backend{laneID: readLane, isStalled: true}

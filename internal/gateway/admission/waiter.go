@@ -64,7 +64,11 @@ func (w *Waiter) Enqueue(resume eventloop.Work) {
 	w.queue = l.getTenant(w.request.TenantID)
 	shouldShed := w.scheduler.shouldShedTenant(w.queue, now)
 	q.addWaiter(w)
-	q.setExpiry(w, eventloop.ConvertTime(w.request.getWaitDeadline(eventloop.ConvertInstant(now))))
+	dueAt := eventloop.ConvertTime(w.request.getWaitDeadline(eventloop.ConvertInstant(now)))
+	if w.request.IsCrowding && float64(l.waiterCount.Load()) > l.rate*defaultTimeout.Seconds() { // The lane is stalled or slow.
+		dueAt = min(dueAt, now+int64(minWait))
+	}
+	q.setExpiry(w, dueAt)
 	if shouldShed {
 		q.refuseWaiter(w.queue.waiters.Front().Value.(*Waiter))
 	}

@@ -56,6 +56,9 @@ func (r *Request) EnterBacklog(resume eventloop.Work) bool {
 func (r *Request) describeWaiter() admission.Request {
 	request := r.Describe()
 	request.Age = limits.AnswerTimeout - time.Until(r.Deadline)
+	if output := r.getSharedOutput(); output != nil {
+		request.IsCrowding = output.IsCrowding()
+	}
 	return request
 }
 

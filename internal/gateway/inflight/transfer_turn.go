@@ -14,19 +14,28 @@ type MultiplexedInput interface {
 	GetSharedOutput() SharedOutput
 }
 
-// SharedOutput is a connection on which large values take turns.
+// SharedOutput is a connection whose requests share its credit, and on which large values take turns.
 type SharedOutput interface {
 	GetTransferTurns() *fairshare.Pool
 	HoldTransferTurn(fairshare.Lease)
+	// IsCrowding is that of admission.Request.
+	IsCrowding() bool
+}
+
+func (r *Request) getSharedOutput() SharedOutput {
+	if input, isMultiplexed := r.Input.(MultiplexedInput); isMultiplexed {
+		return input.GetSharedOutput()
+	}
+	return nil
 }
 
 // WaitForTransferTurn precedes the reading of a value of up to size bytes, from the client or for it.
 func (r *Request) WaitForTransferTurn(size int) (err error) {
-	input, isMultiplexed := r.Input.(MultiplexedInput)
-	if !isMultiplexed || input.GetSharedOutput() == nil {
+	output := r.getSharedOutput()
+	if output == nil {
 		return nil
 	}
-	output, size := input.GetSharedOutput(), min(size, maxTurnBytes)
+	size = min(size, maxTurnBytes)
 	lease, ok := output.GetTransferTurns().TryAcquire(r.Tenant.ID, int64(size))
 	if !ok {
 		startOffset := r.timing.assigned

@@ -134,3 +134,11 @@ func TestRequestThatWaitsForAChangeReturnsItsCreditOnce(t *testing.T) {
 	s.takeFrames(t)
 	require.Equal(t, requestCredit, s.credit)
 }
+
+func TestOnlyTheLastQuarterOfTheCreditIsCrowding(t *testing.T) {
+	s := newUnconnectedSession(New(nil, newRequest), 1)
+	for id := uint32(1); id <= requestCredit; id++ {
+		s.receiveFrame(t, newMessage(id), promptArrival)
+		require.Equal(t, id > requestCredit*3/4, s.requests[id].IsCrowding(), id)
+	}
+}

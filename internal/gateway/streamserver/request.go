@@ -35,6 +35,7 @@ type Request struct {
 
 	isCanceled        atomic.Bool
 	hasReturnedCredit bool
+	isCrowding        bool
 	session           *session
 	arrivalTime       time.Time
 	lease             fairshare.Lease
@@ -75,6 +76,7 @@ func (r *Request) open(s *session, frame stream.Frame, lease fairshare.Lease) {
 	content = append(append(content, frame.Header...), frame.Body...)
 	frame.Header, frame.Body = content[:headerSize:headerSize], content[headerSize:]
 	r.Frame, r.StartedAt, r.session, r.arrivalTime, r.lease = frame, s.input.readAt, s, s.input.getArrivalTime(), lease
+	r.isCrowding = s.credit+s.returnedCredit < requestCredit/4
 }
 
 func (r *Request) getChunksLocked() *chunkState {
@@ -89,6 +91,9 @@ func (r *Request) getChunksLocked() *chunkState {
 
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
 func (r *Request) GetArrivalTime() time.Time { return r.arrivalTime }
+
+// IsCrowding reports whether under a quarter of the stream's credit was left at the request's arrival.
+func (r *Request) IsCrowding() bool { return r.isCrowding }
 
 // IsDisconnected reports whether the client has canceled the request or left. If not, doing so wakes waiter.
 func (r *Request) IsDisconnected(waiter eventloop.Waker) bool {
