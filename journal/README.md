@@ -67,6 +67,7 @@ Each file records one design decision: the problem, every option with its number
 - [index-head-cache](index-head-cache.md): the leader's head cache
 - [index-write-path](index-write-path.md): the cost of a put in an index group
 - [index-commit-pacing](index-commit-pacing.md): pacing a group's log entries
+- [control-rounds](control-rounds.md): the cost of read and write rounds, one group per cell, and asynchronous syncs
 - [index-cpu](index-cpu.md): the CPU per put and per uncached lookup
 - [small-value-copies](small-value-copies.md): copies of small values beside the head
 - [list-pages](list-pages.md): caching and packing list pages

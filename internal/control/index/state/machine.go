@@ -81,8 +81,8 @@ func (s *Summary) IsMoving(key []byte, phase wire.MovePhase) bool {
 // Machine is the consensus.StateMachine of an index group.
 //
 // Readers see a batch atomically. Those that read the database hold commitMutex while they open an
-// iterator, so they never see a batch before it is published. Those that read only the cache need only
-// mutex, which is never held during I/O.
+// iterator, so they never see a batch before it is published. LoadRecentHeads is the exception, and checks its keys
+// afterwards. It and those that read only the cache need only mutex, which is never held during I/O.
 //
 // Two kinds of read are skipped for a key whose slot in modifiedIndexes is at most some log index i, with
 // i >= restoredIndex, because no entry after i can have changed it. With the entry's basis_index as i, Apply
