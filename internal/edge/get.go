@@ -48,15 +48,6 @@ type getRequest struct {
 	download download
 }
 
-// parseCacheTTL takes the text of cache_ttl, which may be empty.
-func parseCacheTTL(text string) (time.Duration, error) {
-	seconds, err := strconv.ParseUint(text, 10, 32) // A larger number yields the maximum.
-	if text != "" && errors.Is(err, strconv.ErrSyntax) {
-		return 0, apierror.Invalidf("cache_ttl_invalid", "cache_ttl is %.100q; expected a whole number of seconds", text)
-	}
-	return time.Duration(seconds) * time.Second, nil
-}
-
 func buildKeyTarget(key string) string { return keyQueryPath + "?key=" + url.QueryEscape(key) }
 
 // getItem returns an item with version 0 for an absent key.

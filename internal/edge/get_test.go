@@ -121,6 +121,22 @@ func TestHitIsNotOlderThanAnyReadOfTheHost(t *testing.T) {
 	}
 }
 
+func TestRefusalThatShowsTheKeyEndsItsHits(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	for token, status := range map[string]int{"1a": 412, "1b": 416, "": 416} {
+		f.setValue("1", "key", "old")
+		f.sendRequest("", "GET", f.workerdURL+"/key", "")
+		f.setValue("1", "key", "new")
+		f.setIntercept(func(_ *http.Request, response *httptest.ResponseRecorder) {
+			f.setIntercept(nil)
+			refuseRequest(response, status, "refused", "the value is another")
+		})
+		require.Equal(t, status, f.sendRequest(token, "GET", f.nativeURL+"/v1/keys/key", "", "Range", "bytes=9-").status)
+		require.Equal(t, "new", f.getCached("").content)
+	}
+}
+
 func TestConcurrentMissesShareOneFetch(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

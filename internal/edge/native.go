@@ -114,7 +114,7 @@ func parseNativeKey(path []byte, query url.Values) (string, error) {
 }
 
 func serveNativeRead(c *call, key string, query url.Values) error {
-	maxAge, err := parseCacheTTL(query.Get("cache_ttl"))
+	maxAge, err := httpio.ParseCacheTTL(query.Get("cache_ttl"))
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,13 @@ func forwardRead(c *call, key string, request *transport.Request) (*transport.Re
 		} else {
 			c.server.invalidateKey(cacheKey)
 		}
-	case reply != nil && reply.StatusCode == http.StatusPreconditionFailed && c.session.tenantID.Load() != 0:
+	case reply != nil && (reply.StatusCode == http.StatusPreconditionFailed || reply.StatusCode == http.StatusRequestedRangeNotSatisfiable):
+		// These show a version or a size, but name no tenant.
+		if c.session.tenantID.Load() == 0 {
+			if err := c.server.confirmToken(c.ctx, c.session, key); err != nil {
+				return nil, err
+			}
+		}
 		c.server.invalidateKey(c.session.getCacheKey(key))
 	}
 	return response, err

@@ -79,7 +79,7 @@ func serveWorkerdGet(c *call, key string) error {
 		if err != nil {
 			return err
 		}
-		if maxAge, err = parseCacheTTL(query.Get("cache_ttl")); err != nil {
+		if maxAge, err = httpio.ParseCacheTTL(query.Get("cache_ttl")); err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,7 @@ func serveWorkerdBulkGet(c *call) error {
 		return apierror.Invalidf("body_invalid", "the body of the bulk get is not valid, or exceeds %d bytes: %v", workerskv.MaxBulkGetBodyBytes, err)
 	}
 	keys, keysErr := query.ListDistinctKeys()
-	maxAge, ageErr := parseCacheTTL(query.CacheTTL)
+	maxAge, ageErr := httpio.ParseCacheTTL(query.CacheTTL)
 	if err := cmp.Or(keysErr, ageErr); err != nil {
 		return err
 	}

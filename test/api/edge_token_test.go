@@ -105,5 +105,7 @@ func TestGetForAClientWithACache(t *testing.T) {
 	requireMilliseconds(tenant.callNative(t, 404, "GET", "/absent", "", "X-Renew-Confirmation", "1"), "X-Confirmation-Ms", 0, 4000)
 	require.Equal(t, tenant.getID(t), cached.header.Get("X-Tenant-Id"))
 	require.Empty(t, whole.header.Get("X-Confirmation-Ms"))
+	tenant.callNative(t, 200, "GET", "/key?cache_ttl=60", "")
+	tenant.callNative(t, 400, "GET", "/key?cache_ttl=-1", "")
 	tenant.callNative(t, 400, "GET", "/key", "", "X-Cached-Hash", "short")
 }

@@ -72,7 +72,7 @@ func BenchmarkDistantHost(b *testing.B) {
 	tenantID := h.createTenants(b, 1)[0]
 	workerdURL, _ := h.startEdge(b, h.StartDelayProxy(roundTrip, "gateway-0"))
 	distant := newBinding(workerdURL)
-	timeGets := func(b *testing.B, target string, size, count int, pause time.Duration) (durations []time.Duration, hitCount int) {
+	timeGets := func(b *testing.B, target string, size, count int, afterGet func()) (durations []time.Duration, hitCount int) {
 		defer measureStolenTime(b)()
 		value := history.MakeValue(1, uint64(size), size)
 		require.NoError(b, distant.putValue(tenantID, strings.Split(target, "&")[0], value))
@@ -86,18 +86,31 @@ func BenchmarkDistantHost(b *testing.B) {
 			if isHit {
 				hitCount++
 			}
-			time.Sleep(pause)
+			afterGet()
 		}
 		return durations, hitCount
 	}
 	b.Run("cached_5MiB", func(b *testing.B) {
-		durations, _ := timeGets(b, "/large?urlencoded=true", 5<<20, 50, 0)
+		durations, _ := timeGets(b, "/large?urlencoded=true", 5<<20, 50, func() {})
 		b.ReportMetric(getPercentile(durations, 50).Seconds()/roundTrip.Seconds(), "round-trips-p50")
 		b.ReportMetric(getPercentile(durations, 100).Seconds()/roundTrip.Seconds(), "round-trips-max")
 	})
 	// The run spans several renewals of the token, and the percentiles count every get, hit or not.
+	// In between, nginx answers with a constant, which shows what the client and the machine's wakeups take.
 	b.Run("cache_ttl_1KiB", func(b *testing.B) {
-		durations, hitCount := timeGets(b, "/small?urlencoded=true&cache_ttl=60", 1<<10, 10_000, time.Millisecond)
+		nginxURL, _ := h.startNginx(b)
+		reference := newBinding(nginxURL)
+		var referenceDurations []time.Duration
+		durations, hitCount := timeGets(b, "/small?urlencoded=true&cache_ttl=60", 1<<10, 5000, func() {
+			time.Sleep(time.Millisecond)
+			startedAt := time.Now()
+			_, err := reference.checkGet(tenantID, "/constant", []byte("constant"))
+			referenceDurations = append(referenceDurations, time.Since(startedAt))
+			require.NoError(b, err)
+			time.Sleep(time.Millisecond)
+		})
+		b.ReportMetric(float64(getPercentile(referenceDurations, 50).Microseconds()), "nginx-µs-p50")
+		b.ReportMetric(float64(getPercentile(referenceDurations, 99).Microseconds()), "nginx-µs-p99")
 		b.ReportMetric(float64(getPercentile(durations, 50).Microseconds()), "µs-p50")
 		b.ReportMetric(float64(getPercentile(durations, 99).Microseconds()), "µs-p99")
 		b.ReportMetric(float64(len(durations)-hitCount), "misses")
@@ -112,6 +125,7 @@ http {
   upstream gateway { server %[2]s; keepalive 1024; keepalive_requests 1000000000; }
   server {
     listen %[3]s;
+    location = /constant { return 200 "constant"; }
     location / { proxy_pass http://gateway; proxy_http_version 1.1; proxy_set_header Connection ""; proxy_set_header Authorization "Bearer %[4]s"; }
   }
 }`

@@ -44,6 +44,11 @@ func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte, 
 	if exchange.IsBatched() {
 		request.MaxValueSize = batch.MaxValueBytes
 	}
+	if query.Has("cache_ttl") {
+		if _, err := httpio.ParseCacheTTL(query.Get("cache_ttl")); err != nil {
+			return err
+		}
+	}
 	if query.Has("wait") {
 		if err := tenant.operation.FinishAdmission(); err != nil {
 			return err

@@ -2,8 +2,10 @@ package httpio
 
 import (
 	"bytes"
+	"errors"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
@@ -61,4 +63,13 @@ func ParseListQuery(query url.Values) (readpath.ListQuery, error) {
 	return readpath.ListQuery{
 		Prefix: []byte(query.Get("prefix")), StartAfter: []byte(query.Get("start_after")), Cursor: []byte(query.Get("cursor")), Limit: int(limit),
 	}, err
+}
+
+// ParseCacheTTL takes the text of cache_ttl, which may be empty.
+func ParseCacheTTL(text string) (time.Duration, error) {
+	seconds, err := strconv.ParseUint(text, 10, 32) // A larger number yields the maximum.
+	if text != "" && errors.Is(err, strconv.ErrSyntax) {
+		return 0, apierror.Invalidf("cache_ttl_invalid", "cache_ttl is %.100q; expected a whole number of seconds", text)
+	}
+	return time.Duration(seconds) * time.Second, nil
 }
