@@ -14,7 +14,9 @@ func (g *Gateway) FollowCoreUsage() {
 	g.Repeat(coreSampleInterval, func() {
 		current := budget.ReadCoreTimes()
 		if elapsed := current.Total - previous.Total; elapsed > 0 {
-			g.Loop.Pacing.RecordBusyFraction(1 - (current.Idle-previous.Idle)/elapsed)
+			// A host withholds over a tenth of the time even from cores that are mostly idle.
+			unused := current.Idle - previous.Idle + current.Stolen - previous.Stolen
+			g.Loop.Pacing.RecordBusyFraction(1 - unused/elapsed)
 		}
 		previous = current
 	})

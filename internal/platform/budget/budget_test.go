@@ -21,7 +21,7 @@ func (n *testNode) simulateCores(idleFraction *float64) {
 	times, readAt := CoreTimes{Total: 1}, n.now
 	n.ReadCoreTimes = func() CoreTimes {
 		seconds := n.now.Sub(readAt).Seconds()
-		times, readAt = CoreTimes{times.Idle + *idleFraction*seconds, times.Total + seconds}, n.now
+		times, readAt = CoreTimes{Idle: times.Idle + *idleFraction*seconds, Total: times.Total + seconds}, n.now
 		return times
 	}
 }

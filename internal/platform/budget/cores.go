@@ -9,7 +9,7 @@ import (
 )
 
 // CoreTimes are totals in seconds. The time that a hypervisor has withheld is not idle.
-type CoreTimes struct{ Idle, Total float64 }
+type CoreTimes struct{ Idle, Stolen, Total float64 }
 
 // ReadCoreTimes returns the times of the cores that this process may use, or zeros if the system does not report them.
 func ReadCoreTimes() CoreTimes {
@@ -24,7 +24,7 @@ func ReadCoreTimes() CoreTimes {
 // sumCoreTimes parses only the lines of allowed cores. A parser of all of /proc/stat took a sixth of a throttled node's share.
 func sumCoreTimes(statistics string, allowed *unix.CPUSet) (times CoreTimes) {
 	// The columns after these count the time of guests again.
-	const idleColumn, ioWaitColumn, columnCount, ticksPerSecond = 3, 4, 8, 100
+	const idleColumn, ioWaitColumn, stealColumn, columnCount, ticksPerSecond = 3, 4, 7, 8, 100
 	for line := range strings.Lines(statistics) {
 		name, values, _ := strings.Cut(line, " ")
 		id, err := strconv.Atoi(strings.TrimPrefix(name, "cpu"))
@@ -35,8 +35,11 @@ func sumCoreTimes(statistics string, allowed *unix.CPUSet) (times CoreTimes) {
 		for index, column := range columns[:min(len(columns), columnCount)] {
 			tickCount, _ := strconv.ParseFloat(column, 64)
 			times.Total += tickCount / ticksPerSecond
-			if index == idleColumn || index == ioWaitColumn {
+			switch index {
+			case idleColumn, ioWaitColumn:
 				times.Idle += tickCount / ticksPerSecond
+			case stealColumn:
+				times.Stolen += tickCount / ticksPerSecond
 			}
 		}
 	}

@@ -17,7 +17,7 @@ intr 1 2 3 4 5 6 7 8
 	var allowed unix.CPUSet
 	allowed.Set(0)
 	allowed.Set(12)
-	require.Equal(t, CoreTimes{Idle: 6, Total: 14}, sumCoreTimes(statistics, &allowed))
+	require.Equal(t, CoreTimes{Idle: 6, Stolen: 2, Total: 14}, sumCoreTimes(statistics, &allowed))
 	require.Positive(t, ReadCoreTimes().Total)
 }
 
