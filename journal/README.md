@@ -101,6 +101,7 @@ Each file records one design decision: the problem, every option with its number
 - [loop-turns](loop-turns.md): what a paced loop waits for
 - [http-dispatch](http-dispatch.md): dispatching HTTP requests in batches
 - [suspended-gets](suspended-gets.md): gets that wait without a task
+- [get-path](get-path.md): one get path for connections, batches and streams, and one gateway's scaling
 - [system-calls](system-calls.md): sockets and system calls
 - [body-cache](body-cache.md): the body cache
 - [uncached-gets](uncached-gets.md): gets that miss every cache
@@ -120,6 +121,8 @@ Each file records one design decision: the problem, every option with its number
 
 - [tenant-isolation](tenant-isolation.md): fair shares, and shedding load
 - [load-control](load-control.md): windows, the backlog, retries, and slow or stalled groups
+- [cheap-overload](cheap-overload.md): cheaper waiting, TLS clients, and limits on streams
+- [cluster-rate-limit](cluster-rate-limit.md): a rate limit for all gateways together
 - [put-overload](put-overload.md): puts that exceed the storage nodes' bandwidth
 - [congested-leaders](congested-leaders.md): fewer rounds for a congested leader
 - [descriptor-limit](descriptor-limit.md): a gateway at its descriptor limit

@@ -1,0 +1,69 @@
+# Overload: cheaper waiting, TLS clients, and limits on streams
+
+**Problem.** After [load-control.md](load-control.md), blind retries kept 53 to 76% of the goodput and often did not recover, HTTPS fell to 0, and a stream pushed back only at 10,000 open requests.
+A repair at 70% load could tip a gateway into a backlog that never ended.
+
+All figures are from `scripts/measure/run-survey.sh overload`, with 3 cores for the servers, 3 for the generator, and data on tmpfs. Goodput is a share of saturation at 2 / 4 times that rate.
+Each is one run of 5 to 8 s, on a machine whose other cores were overloaded. Saturation itself varied by a fifth.
+
+## Blind retries over HTTP
+
+We compared a profile at saturation with one in the overload. A successful uncached get cost the gateway 58 and 94 µs. Of the difference, 8 µs accepted and closed connections, about 10 were the backlog's
+timers and cold stacks, and 6 were cold sockets. With 15,000 clients and a timeout of 1 s, that decides whether anyone times out at all.
+
+| step | uncached gets, 3 attempts of 1 s | recovery, s | steal |
+|---|--:|--:|--:|
+| before | 53 / 53%; 64 / 62% | over 7; 0 to 3 | 0 to 2% |
+| Gets wait without a task, waiters of one millisecond share a timer, and a deferred connection is a bare descriptor (not timed apart) | 79 / 79% | 0 | 0% |
+| Read lanes aim at 30 ms of queueing, not 100 | 90 / 82%; 77 / 80% | 0 | 0 to 3% |
+
+The shorter window keeps a third as many values in memory, and leaves more of a client's timeout to the backlog. Without retries, uncached gets now keep 94 / 97% (80% before), and cached ones 87 / 86% (79%).
+Puts with retries keep 65 / 75%, so one of those **misses** the target of 70%. They still wait in a task.
+
+## HTTPS
+
+**The generator was the saturated side,** at 99% of its cores, while the servers had 60%. Each dial that connects computes its key shares, and the clients dialed 17,000 to 35,000 times per second.
+Only a connection that does not complete spares them that. Deferring gains no fairness over HTTPS, because the token is hidden, so the kernel's queue is shortened while clients abandon connections.
+
+The first run of that kept only 4%, with both sides idle. The generator had a fault: after a dial timed out, it took an idle connection with the expired deadline, and closed it. Over HTTP no dial times out, so it had not shown.
+
+| gateway | generator | goodput | recovery, s |
+|---|---|--:|--:|
+| before | before | 0 / 0% | over 7 |
+| before | fixed | 0 / 0% | over 7 |
+| short queue | before | 4 / 2% | over 7 |
+| short queue | fixed | 60 / 58% in 6 s; 73 / 73% in 8 s | 0 |
+
+The first second keeps under 15%, because the clients lose their connections before any is abandoned. They regain 300 per second. A trigger by the number of deferred connections would be earlier, but would give
+a legitimate burst, as after a failover, the SYN's backoff of 1, 3 and 7 s.
+
+## Streams
+
+**Credits cannot push back,** because they only grow: the first 10,000 are spent before withholding has any effect, which is 50 s of large puts. So the limit is a separate, advisory frame that expires, and credits remain the bound on memory.
+
+- *It follows the backlog's time, and only if three quarters of the successes have one.* A limit that followed one slow group would slow the others.
+- *It starts only if the backlog does not shrink for 300 ms.* Otherwise a stall at 70% load would refuse requests that are served in time.
+- *The Go client waits for its turn.* A restore keeps 4,096 puts in flight, and its refusals would each have waited a second and for the retry budget.
+
+| workload | goodput | p99 of a refusal, ms | a light tenant's lost requests, half of them on the same stream |
+|---|--:|--:|--:|
+| cached gets, 1 server core (saturation varied by 45%) | 110 / 106% | 29 / 48 | 0 of 1,001 |
+| uncached gets | 86 / 87%; 99 / 98%; 93 / 97% | 3 to 51 | 0 of 951 in the last run |
+| puts | 94 / 99%; 95 / 107% | 2 to 19 | 25 of 1,026, before the fix below |
+| 1 MiB gets | 95 / 100%; 99 / 100% | 2 to 3 | 1 of 1,008, likewise |
+| 1 MiB puts | 100 / 45% | 2 | not measured on the same stream |
+
+A refusal is immediate, and its time is the generator's own lag. Every recovery took under 1 s. Large puts at 4 times **miss** the target: the client's allowance for light tenants keeps about 180 open, which is a second of work.
+
+What failed on the way:
+
+- **Large gets fell to 0, and stayed there at 70% load.** Hundreds shared the writer, so each took over 100 ms for a piece and counted as a slow client. That widened the lane's window, and made each fetch its value again in chunks.
+  Large puts did the same through the narrow window of 16 KiB, with latencies of 13 s. Now 32 MiB of large values take turns on a stream.
+- **A light tenant lost 2%** while the flood drained to a new limit. A tenant with under half of the mean now always has room.
+- **A stalled group took all credits** at 3,000 requests/s, and the other group lost up to 40% (`stalled_group_fills_stream`). A crowded stream's requests now wait only 100 ms for such a lane.
+
+## What remains
+
+- After an overload of 1 MiB puts over HTTP, recovery still takes 3 to 6 s. Tenants with only late waiters keep their turns. Passing them over was not tried, because a flood of new requests could then starve a tenant.
+- A limit counts requests, not work, and applies to a whole stream.
+- The shipped proxies were not measured again.
