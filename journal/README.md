@@ -136,6 +136,7 @@ Each file records one design decision: the problem, every option with its number
 - [multiplexing](multiplexing.md): many operations in one request
 - [change-feed](change-feed.md): changes, cursors and waits
 - [streams](streams.md): one duplex connection for all tenants
+- [edge-process](edge-process.md): the process on each edge host, its cache and its cost
 - [client-retries](client-retries.md): what a client may say about a failed write
 - [ignored-input](ignored-input.md): refusing input that was ignored
 - [workers-kv-translation](workers-kv-translation.md): bulk requests inside the gateway's limits

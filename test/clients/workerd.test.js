@@ -81,7 +81,7 @@ const EXPECTED = {
 
   cache_status: [["first", null, "MISS"], ["first", null, "HIT"], ["second", null, "MISS"]],
   metadata_characters: "\n\u0000\u2028é😀",
-  metadata_delete_character: /^KV PUT failed: 400 .*invalid header value/, // docs/known-issues.md
+  metadata_delete_character: /^KV PUT failed: 400 .*invalid header value/, // docs/edge.md
   error_with_unusual_key: /the value of key "Zo\\u00eb\\r\\nA: b" is not JSON$/,
   refused_large_put: /^KV PUT failed: 400 expiration_ttl/,
   oversized_put: /^KV PUT failed: 413 value is 26214401 bytes; the limit is 26214400$/,
