@@ -68,6 +68,7 @@ of them inside one garbage collection of the gateway, with all three leaders lat
 Pebble has no read that fails on a miss of its cache, and its file interface does not say who reads. A reader can also wait for another goroutine's read of the same block.
 So `eventloop.WaitGate` counts the table reads of a group, whoever makes them. No job starts during one, and one that begins replaces the runners of the jobs in progress.
 An index that mostly misses its block cache thus uses the workers, as before. `preadv2` with `RWF_NOWAIT` was not built: new kernels start a readahead from it, which can block.
+With `strace` delaying each of about 200 table reads by 700 ms, a cluster with 3 MiB caches held no election and failed no request (one run at 100 requests/s).
 
 A commit held the readers' lock for up to 6 ms per 500 records, and nearly every batch has an absent key. A reader now opens its iterator without the lock, and checks afterwards that no entry has touched its keys' modification slots.
 Otherwise it could return a head that the cache does not show yet, and a later get would go back.
