@@ -46,7 +46,7 @@ Today's bodies are scattered: a placement group has 1/128 of a segment's records
 - A follower may now scan 32 times more slowly than its leader. The snapshot gate would have timed out, and sent a state that nobody had confirmed. It now repeats its scrub with a fourfold timeout until that allows for the floor, and ends early once all digests have arrived.
   One long timeout, the first fix, made a snapshot wait for 97 scans after a voter's restart. A periodic scrub also waits for a slow voter; that rule has no test.
 
-`experiments/background-budget/measure_repair.py`, one run per row. Other work shared the disk and the host.
+`measure_repair.py`, which became `scripts/measure/run-survey.sh background`, one run per row. Other work shared the disk and the host.
 
 | signal | floor | failed requests | get p99 before, during | repair |
 |---|---|--:|---|--:|

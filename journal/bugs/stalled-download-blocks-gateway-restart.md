@@ -10,3 +10,4 @@
   It opens a new listener, because undoing `SO_BINDTOIFINDEX` needs a privilege (tried as an ordinary user). It does so once, since a steady supply of slow clients would otherwise keep it running.
 - **Cost:** A slow transfer that begins in that time delays the exit further, and connections are refused while it does. A gateway with other credentials cannot take over the port meanwhile.
 - **Tests:** `TestGatewayServesWhileASlowRequestDelaysItsStop`, `stopping_gateway_refuses_for_minutes` and `stop_ends_steady_download` pass. The script, which expects an exit, fails.
+- **Also rejected (reasoned):** Leaving the remaining bytes to the kernel. A send buffer of 25 MiB needs a privilege, and Linux resets a closed socket whose peer's window stays shut for a few minutes. The script and `stop_ends_steady_download` thus ask for opposite answers to the same packets, unless a process outlives the gateway.
