@@ -109,6 +109,7 @@ Each file records one design decision: the problem, every option with its number
 - [get-latency](get-latency.md): the tail of get latency
 - [hedge-budget](hedge-budget.md): a budget for hedged fetches
 - [write-rounds](write-rounds.md): sending writes in rounds
+- [chosen-placement](chosen-placement.md): one placement group for a round of small bodies, and who writes it
 - [small-puts](small-puts.md): the CPU of a small put
 - [large-values](large-values.md): the CPU of large values
 - [bulk-bytes](bulk-bytes.md): TLS records without copies, pieces, cache shares and round trips

@@ -111,3 +111,39 @@ The runs are on separate machines. "Paired" means both variants at once, on 3 se
 | Short while 1% take 22 ms longer (chosen) | `large` at 6,000/s with 8 ms added to each log sync: put p99 of 46.3, 46.1 and 117 ms (23% steal time) against 57.9, 54.8 and 63.5, at medians of 3,197 and 3,098 operations per CPU-second. Without the delay: 48.1, 42.2 and 48.6 ms against 61.2, 88.6 and 44.3, at 3,244 and 3,340, with up to 21% steal time. |
 
 The margin is 8 ms of sustained delay. A single stall still delays the puts of its own round.
+
+## One wait, and an interval that follows the load
+
+This replaces the fixed intervals above. A put's p99 was 38 ms at any real load, also on idle cores: up to 24 ms for its stores, and then for a commit time 8 ms after them.
+
+- The last put of a round to get its receipts sends all commits at once. A timer of 8 ms remains for a round with a slow member.
+- The interval is 8, 16 or 24 ms. It grows by a step for each 400 ms in which the gateway's cores were 42% busy, shrinks below 34%, and is one step longer for each 3,000 writes/s, because a gateway cannot see the other nodes' cores.
+- From 500 writes/s, writes have rounds even if reads are not paced. [chosen-placement](chosen-placement.md) has that gain.
+
+Runs of 3 s, alternating, with other work on the disk and the host. CPU time is µs per operation over all servers.
+
+| `small` at 30,000/s on 8 cores | CPU time | put p50, ms | put p99, ms | steal |
+|---|---|---|---|--:|
+| fixed commit time, 24 ms | 59, 63, 64, 58 | 23.9, 25.3, 33.5, 24.2 | 37.9, 53.0, 140, 37.6 | 4% |
+| commit at once, mostly 24 ms | 60, 57, 58, 61 | 18.4, 17.5, 17.7, 12.9 | 38.7, 43.8, 33.3, 28.3 | 2% |
+| commit at once, 8 ms | 68, 67, 73, 69 | 7.9, 7.9, 9.7, 9.2 | 20.0, 14.7, 94.7, 37.1 | 1% |
+| 33871786, in a later series | 65, 63, 65, 63, 63 | 23.3, 24.6, 23.2, 23.4, 23.9 | 37.6, 45.8, 161, 88.6, 69.1 | 20% |
+| the defaults, with every change up to a9a3244e | 54, 54, 59, 56, 53 | 9.7, 9.6, 10.4, 10.9, 10.2 | **15.9, 16.4, 17.9**, 26.8, 154 | 21% |
+
+So the second wait was 6 ms, and removing it costs nothing. Short rounds cost 9 µs per operation here, which is 3.3 ms per round.
+
+| tried | result |
+|---|---|
+| Thresholds of 32% and 24% | That load stayed at 24 ms: it uses a quarter of the cores itself, and kernel workers count too. |
+| Stolen time counted as busy | It stayed at 24 ms again, on a host that withheld 15%. |
+| 32 ms, and 12 ms | `writes` at 9,000/s on 4 cores, two calm rounds: 152 and 148 µs, and 183 and 167, against 159 and 160 at 24 ms. A gain of 6% is not worth a margin of under 10 ms to the limit. |
+| Writes counted at their commit | A new wait then lowers the first window's count by up to a quarter (calculated), so the trial had to accept half the rate. They count at their start now, and it needs three quarters. |
+| Bulk writes in rounds | 17,200 and 25,000 keys/s against 25,600 and 28,100 without, since 512 workers wait for their replies. They no longer count toward the rate. |
+| One trial, at the start of pacing | Writers that wait for replies could pass it at 8 ms and be slowed later at 24 (found by reading). Each longer interval repeats it. |
+
+The score itself was not measured: on the shared disk, `writes` missed the limit for puts at random rates in every version.
+
+## The check for a duplicate at a distance
+
+With 50 ms between nodes, the lookup before a put of 16 KiB or more cost a whole round trip, and the search for a large value nearly two. After 6 slow checks in a row, only tenants with recent duplicates get one, and 1 put in 32.
+A put of 64 KiB now takes 4.1 round trips in place of 5.2, and one of 5 MiB 5.3 in place of 6.9; the protocol needs 4. A shorter timeout would still have cost most of the wait, and lost the duplicates of a busy cluster.
