@@ -159,11 +159,15 @@ func (b *Budget) ComputePause(priority Priority, duration time.Duration, now tim
 
 // NewThrottle returns a throttle whose full rate is a quarter of coreCount cores. A node has one for each priority.
 func (b *Budget) NewThrottle(priority Priority, coreCount int) *pace.Throttle {
+	var throttle *pace.Throttle
 	if priority == Urgent {
-		return pace.NewScaledThrottle(coreCount, func(now time.Time) float64 { return b.useShare(Urgent, MinShare, true, now) })
+		throttle = pace.NewScaledThrottle(coreCount, func(now time.Time) float64 { return b.useShare(Urgent, MinShare, true, now) })
+	} else {
+		getShare := func(now time.Time) float64 { return b.useShare(Normal, minYieldingShare, true, now) }
+		throttle = pace.NewYieldingThrottle(coreCount, getShare, NewLowPriorityThreads().RunJob)
 	}
-	getShare := func(now time.Time) float64 { return b.useShare(Normal, minYieldingShare, true, now) }
-	return pace.NewYieldingThrottle(coreCount, getShare, NewLowPriorityThreads().RunJob)
+	throttle.ReadThreadTime = readThreadTime
+	return throttle
 }
 
 func (b *Budget) updateShare(now time.Time) float64 {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,6 +45,12 @@ func sumCoreTimes(statistics string, allowed *unix.CPUSet) (times CoreTimes) {
 		}
 	}
 	return times
+}
+
+func readThreadTime() time.Duration {
+	var elapsed unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &elapsed) // Every Linux has this clock.
+	return time.Duration(elapsed.Nano())
 }
 
 // hasLessIdleSince reports whether under fraction of the time since previous was idle. It is false if either is zero.

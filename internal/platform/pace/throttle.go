@@ -21,6 +21,10 @@ const (
 // scheduler has no priorities: it preempts a goroutine only after 10 ms, and polls the network no sooner while
 // all cores are busy. A nil Throttle never pauses.
 type Throttle struct {
+	// ReadThreadTime optionally returns the calling thread's CPU time. A slice is then not charged for its wait for a core,
+	// which on busy cores is several times its work.
+	ReadThreadTime func() time.Duration
+
 	coreCount float64
 	getShare  func(now time.Time) float64 // the fraction of coreCount, or nil
 	now       func() time.Time
@@ -63,6 +67,7 @@ func (t *Throttle) DivideShare(divisor float64) *Throttle {
 // Work is one goroutine's use of a Throttle. The zero Work never pauses.
 type Work struct {
 	throttle                   *Throttle
+	sliceThreadTime            time.Duration // at sliceStart
 	sliceStart                 time.Time
 	stepCount, comparisonCount int
 }
@@ -72,7 +77,9 @@ func (t *Throttle) StartWork() Work {
 	if t == nil {
 		return Work{}
 	}
-	return Work{throttle: t, sliceStart: t.now()}
+	work := Work{throttle: t}
+	work.startSlice()
+	return work
 }
 
 // Run calls compute with a new Work. A yielding Throttle whose share is reduced does so on a thread of low priority,
@@ -110,10 +117,31 @@ func (w *Work) Pause() {
 	if t == nil {
 		return
 	}
-	if delay := t.chargeSlice(w.sliceStart); delay >= minPause {
+	if delay := t.chargeSlice(w.getChargedStart()); delay >= minPause {
 		t.sleep(delay)
 	}
-	w.sliceStart = t.now()
+	w.startSlice()
+}
+
+func (w *Work) startSlice() {
+	w.sliceStart = w.throttle.now()
+	if w.throttle.ReadThreadTime != nil {
+		w.sliceThreadTime = w.throttle.ReadThreadTime()
+	}
+}
+
+// getChargedStart returns when the slice would have started without waits.
+func (w *Work) getChargedStart() time.Time {
+	t := w.throttle
+	if t.ReadThreadTime == nil {
+		return w.sliceStart
+	}
+	cpuTime := t.ReadThreadTime() - w.sliceThreadTime
+	now := t.now()
+	if elapsed := now.Sub(w.sliceStart); cpuTime < 0 || cpuTime > elapsed { // The goroutine has changed threads.
+		cpuTime = min(elapsed, sliceDuration)
+	}
+	return now.Add(-cpuTime)
 }
 
 func (t *Throttle) chargeSlice(start time.Time) (delay time.Duration) {
