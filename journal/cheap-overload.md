@@ -20,6 +20,9 @@ timers and cold stacks, and 6 were cold sockets. With 15,000 clients and a timeo
 The shorter window keeps a third as many values in memory, and leaves more of a client's timeout to the backlog. Without retries, uncached gets now keep 94 / 97% (80% before), and cached ones 87 / 86% (79%).
 Puts with retries keep 65 / 75%, so one of those **misses** the target of 70%. They still wait in a task.
 
+Three stalls of the gateway, of 300 ms each at 52,000 mixed requests/s (70% of saturation, 4 server cores), were followed by 58,000/s in the second second, and by the offered rate from the third on.
+Each time the generator dropped about 6,000 arrivals unsent, and after one stall 3,448 responses took over 1 s. The old gateway was not run beside it.
+
 ## HTTPS
 
 **The generator was the saturated side,** at 99% of its cores, while the servers had 60%. Each dial that connects computes its key shares, and the clients dialed 17,000 to 35,000 times per second.
@@ -49,7 +52,7 @@ a legitimate burst, as after a failover, the SYN's backoff of 1, 3 and 7 s.
 |---|--:|--:|--:|
 | cached gets, 1 server core (saturation varied by 45%) | 110 / 106% | 29 / 48 | 0 of 1,001 |
 | uncached gets | 86 / 87%; 99 / 98%; 93 / 97% | 3 to 51 | 0 of 951 in the last run |
-| puts | 94 / 99%; 95 / 107% | 2 to 19 | 25 of 1,026, before the fix below |
+| puts | 94 / 99%; 95 / 107%; 97 / 92% | 2 to 19 | 25 of 1,026 before the fix below, 0 of 1,009 after it |
 | 1 MiB gets | 95 / 100%; 99 / 100% | 2 to 3 | 1 of 1,008, likewise |
 | 1 MiB puts | 100 / 45% | 2 | not measured on the same stream |
 
