@@ -39,7 +39,7 @@ A randomized test with reordered replies fails without the rule for overlaps, an
 and invalidating its prefix would end caching for the common pattern of a list followed by gets.
 
 A token's confirmation lasts 3 to 4 s, so a host at 100 ms would miss every 3 s. A free route for renewals was rejected: its reply carries no group's time, so a paused gateway would need a survey for each.
-A hit now renews in the background with an ordinary read. That is billed, but at most once for each hit. Of 10,000 gets in 13 s, one missed: the one after the first cursor of the change feed.
+A hit now renews in the background with an ordinary read. That is billed, but at most once for each hit. Of 10,000 gets in 13 s, one missed, as the first cursor of the change feed makes one do.
 
 Early invalidation follows the same budget, of one request for each hit, because a wait is billed and a tenant with many writes would otherwise send each to 2,000 hosts.
 Heads that precede the first cursor are revalidated once, since a change in between would be missed.
@@ -62,8 +62,9 @@ With that, a gateway's pause of 6 s left no tenant without a get for over a seco
 | one processor, and relaxed timers | 2.0 | 1.9 | 1.7 | 0% |
 | direct system calls; processors follow the load from 70% | 1.7 | 1.8 | 2.7 | 3-7% |
 | no `http.Request`, maps, context or timer for a streamed request; from 90% | 1.41-1.44 | 1.42-1.49 | 1.8-1.9 | 11-33% |
+| the same on a quiet machine | 1.48 | 1.51 | 1.9 | 0-1% |
 
-The last row has three runs, and the others one. I had expected batching on the stream to put the first version near nginx. But at these rates every request wakes an idle core with cold caches, so each line of code costs several times what a
+The fourth row has three runs, and the others one. I had expected batching on the stream to put the first version near nginx. But at these rates every request wakes an idle core with cold caches, so each line of code costs several times what a
 microbenchmark shows, and with idle processors the runtime wakes a second thread for each goroutine. Two thirds of the time are still in user code, and the profile is flat: the largest parts are the two writes, at 17% and 9%.
 
 At 20,000/s the process needs a second processor, which brings those wakeups back: that target is missed. One processor for good would meet it or nearly, but would cap a host at one core, and hash a large value while all others wait.
