@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Scores up to three variants at once on 32 cores, each with its own cluster on 8 cores.
 
-Usage: compare.py SECONDS VARIANT...
+Usage: compare.py SECONDS FIRST_DURATION VARIANT...
 A variant is NAME,BINARY,WORKLOAD,http|streams,START_RATE[,FLAG_OF_CLUSTER_UP...]. Its rate rises by 25% until two
-consecutive rates miss the limits, or until SECONDS have passed since the start.
+consecutive rates miss the limits, or until SECONDS have passed since the start. The first rate lasts
+FIRST_DURATION, such as 40s to include its share of compactions, and the others 4s.
 
 Columns: rate in 1000/s, + or - for the limits, operations per CPU-second, microseconds per operation of
 gateway/control/storage, p99 of get/put/list in ms, and the error count if any.
@@ -65,7 +66,7 @@ def format_resources(measurement: dict) -> str:
             f" absent={measurement['absent_get_fraction']:.0%} client_us={generator_cost:.0f}")
 
 
-def score_variant(index: int, variant: str, variant_count: int, deadline: float) -> str:
+def score_variant(index: int, variant: str, variant_count: int, deadline: float, duration: str) -> str:
     name, binary, workload, protocol, start_rate, *flags = variant.split(",")
     server_cores = f"{index * SERVER_CORE_COUNT}-{(index + 1) * SERVER_CORE_COUNT - 1}"
     client_cores = f"{variant_count * SERVER_CORE_COUNT}-{CORE_COUNT - 1}"
@@ -81,11 +82,11 @@ def score_variant(index: int, variant: str, variant_count: int, deadline: float)
             lines[0] += f" preload={time.monotonic() - start:.0f}s cpu_s={join_numbers(read_cpu_seconds(directory))}"
             rate, miss_count = int(start_rate), 0
             while miss_count < 2 and time.monotonic() < deadline:
-                options = ["--rate", rate, "--duration", "4s", "--warmup", "2s", "--verify-keys", 2000, "--json"]
-                measurement = json.loads(run_pinned(client_cores, *bench, *options, timeout=60))["measurements"][0]
+                options = ["--rate", rate, "--duration", duration, "--warmup", "2s", "--verify-keys", 2000, "--json"]
+                measurement = json.loads(run_pinned(client_cores, *bench, *options, timeout=120))["measurements"][0]
                 lines.append(format_measurement(rate, measurement))
                 best, miss_count = (measurement, 0) if measurement["meets_limits"] else (best, miss_count + 1)
-                rate = round(rate * RATE_STEP)
+                rate, duration = round(rate * RATE_STEP), "4s"
         except (RuntimeError, subprocess.TimeoutExpired) as error:
             lines.append(f"failed: {str(error)[-160:]}")
         finally:
@@ -94,10 +95,10 @@ def score_variant(index: int, variant: str, variant_count: int, deadline: float)
 
 
 def main() -> None:
-    deadline, variants = time.monotonic() + float(sys.argv[1]), sys.argv[2:]
+    deadline, duration, variants = time.monotonic() + float(sys.argv[1]), sys.argv[2], sys.argv[3:]
     first_steal, first_total = read_steal_and_total_ticks()
     with ThreadPoolExecutor() as executor:
-        for report in executor.map(lambda entry: score_variant(*entry, len(variants), deadline), enumerate(variants)):
+        for report in executor.map(lambda entry: score_variant(*entry, len(variants), deadline, duration), enumerate(variants)):
             print(report, flush=True)
     steal, total = read_steal_and_total_ticks()
     print(f"steal={(steal - first_steal) / (total - first_total):.1%}")
