@@ -49,7 +49,8 @@ While under 17% of the cores are idle, normal work, scans and the index's compac
 - That version also deferred last copies and moves, to an eighth. A move's export would have exceeded its timeout of 500 ms (calculated), and the wait for a second digest did not allow for it.
 - Reading `/proc/stat` with a general parser took 0.3 ms, a sixth of a storage node's share. It now takes 0.08 ms.
 - A throttle charged elapsed time, so on busy cores nodes got 2 to 3% of a core in place of 9%. An independent model tester found repairs beside 8 busy loops on 2 cores 3 to 5 times slower than at c17ac278.
-  It now charges the thread's CPU time, and those repairs take 5, 9 and 4 s in place of 19, 28 and 15 (4, 9 and 3 at c17ac278). The results below precede that change, which should shorten the repair and raise p99.
+  Charging only the thread's CPU time made them take 5, 9 and 4 s in place of 19, 28 and 15 (4, 9 and 3 at c17ac278), but `repair_displaces_requests` then failed with 1.8%.
+  The charge is now the elapsed time up to twice the CPU time: 6, 10 and 4 s, and that script passed (one run each). The results below precede both changes.
 
 ## Pulls in disk order
 

@@ -10,6 +10,8 @@ const (
 	sliceDuration = 500 * time.Microsecond
 	// A longer slice has waited for the disk or for a core, which costs other goroutines nothing.
 	maxChargedDuration = 4 * time.Millisecond
+	// A wait for a core shows that others need it, so it is charged, but only up to this multiple of the CPU time.
+	maxChargeFactor = 2
 	// Shorter pauses accumulate, because a sleep takes about a millisecond.
 	minPause           = time.Millisecond
 	stepsPerClockCheck = 16
@@ -21,8 +23,8 @@ const (
 // scheduler has no priorities: it preempts a goroutine only after 10 ms, and polls the network no sooner while
 // all cores are busy. A nil Throttle never pauses.
 type Throttle struct {
-	// ReadThreadTime optionally returns the calling thread's CPU time. A slice is then not charged for its wait for a core,
-	// which on busy cores is several times its work.
+	// ReadThreadTime optionally returns the calling thread's CPU time. It bounds what a slice is charged for its wait
+	// for a core, which on busy cores is many times its work.
 	ReadThreadTime func() time.Duration
 
 	coreCount float64
@@ -130,7 +132,7 @@ func (w *Work) startSlice() {
 	}
 }
 
-// getChargedStart returns when the slice would have started without waits.
+// getChargedStart returns when the slice would have started with only the waits that are charged.
 func (w *Work) getChargedStart() time.Time {
 	t := w.throttle
 	if t.ReadThreadTime == nil {
@@ -138,10 +140,11 @@ func (w *Work) getChargedStart() time.Time {
 	}
 	cpuTime := t.ReadThreadTime() - w.sliceThreadTime
 	now := t.now()
-	if elapsed := now.Sub(w.sliceStart); cpuTime < 0 || cpuTime > elapsed { // The goroutine has changed threads.
-		cpuTime = min(elapsed, sliceDuration)
+	elapsed := now.Sub(w.sliceStart)
+	if cpuTime < 0 || cpuTime > elapsed { // The goroutine has changed threads.
+		cpuTime = sliceDuration
 	}
-	return now.Add(-cpuTime)
+	return now.Add(-min(elapsed, maxChargeFactor*cpuTime))
 }
 
 func (t *Throttle) chargeSlice(start time.Time) (delay time.Duration) {

@@ -48,15 +48,15 @@ func TestWorkersShareOneThrottle(t *testing.T) {
 	require.Equal(t, firstDelay+2*time.Millisecond, throttle.chargeSlice(start))
 }
 
-func TestThrottleWithThreadTimeChargesNoWaitForACore(t *testing.T) {
+func TestThrottleWithThreadTimeBoundsTheChargeForAWait(t *testing.T) {
 	now, throttle := time.Unix(1_800_000_000, 0), NewThrottle(1)
 	var threadTime, sleptTime time.Duration
 	throttle.now, throttle.ReadThreadTime = func() time.Time { return now }, func() time.Duration { return threadTime }
 	throttle.sleep = func(delay time.Duration) { now, sleptTime = now.Add(delay), sleptTime+delay }
 	work := throttle.StartWork()
 	for range 100 {
-		now, threadTime = now.Add(4*sliceDuration), threadTime+sliceDuration // The thread gets a quarter of the core.
+		now, threadTime = now.Add(8*sliceDuration), threadTime+sliceDuration // The thread gets an eighth of the core.
 		work.Pause()
 	}
-	require.Less(t, sleptTime, threadTime)
+	require.Less(t, sleptTime.Seconds(), maxChargeFactor*threadTime.Seconds()/backgroundShare)
 }
