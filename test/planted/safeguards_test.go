@@ -1,6 +1,7 @@
 package planted
 
 import (
+	"os"
 	"os/exec"
 	"testing"
 
@@ -357,7 +358,7 @@ func TestPackageTestsCatchRemovedSafeguards(t *testing.T) {
 			testcluster.AcquireSlot(t)
 			overlayPath := writeOverlay(t, moduleDirectory, t.TempDir(), []substitution{removed.removal})
 			command := exec.Command("go", "test", "-overlay", overlayPath, "-count=1", "-run", "^"+removed.testName+"$", "./internal/"+removed.packagePath)
-			command.Dir = moduleDirectory
+			command.Dir, command.Env = moduleDirectory, append(os.Environ(), "RAPID_NOFAILFILE=true")
 			output, _ := command.CombinedOutput()
 			require.Contains(t, string(output), "--- FAIL: "+removed.testName)
 		})
