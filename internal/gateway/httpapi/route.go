@@ -37,11 +37,13 @@ func (s *server) route(exchange *httpserver.Exchange, operation *gateway.Operati
 		return err
 	}
 	if bytes.HasPrefix(path, []byte(keyPathPrefix)) {
-		return serveTenant(exchange, operation, path)
+		serveTenant(exchange, operation, path)
+		return nil
 	}
 	switch string(path) {
 	case listPath, keyQueryPath, usagePath, changesPath:
-		return serveTenant(exchange, operation, path)
+		serveTenant(exchange, operation, path)
+		return nil
 	case batch.Path:
 		serveBatch(exchange, operation)
 		return nil

@@ -60,7 +60,7 @@ type tenantRequest struct {
 }
 
 // serveTenant writes its own errors, so that it can record the status.
-func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
+func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) {
 	request := tenantRequest{operation: operation, kind: inflight.KindWrite}
 	if (string(path) == listPath || string(path) == changesPath) && exchange.IsGet() {
 		request.kind = inflight.KindList
@@ -79,7 +79,6 @@ func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, pa
 	if !exchange.IsSuspended() {
 		request.finishResponse(exchange, err)
 	}
-	return nil
 }
 
 func (r *tenantRequest) finishResponse(exchange *httpserver.Exchange, err error) {

@@ -23,6 +23,9 @@ type Get struct {
 }
 
 // holder is the httpserver.Holder of a request in either API, and the httpserver.Continuation of a get.
+//
+// A get runs StartGet in its handler, StartWait once that has returned, RunTask once it is admitted, and FinishRequest
+// once the index has answered. Between these steps it has no task.
 type holder struct {
 	get     Get
 	resume  eventloop.Work

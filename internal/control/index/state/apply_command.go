@@ -193,7 +193,7 @@ func (m *Machine) mutateKeys(c *command) Outcome {
 	if c.versionRule == versionIfCommitted {
 		m.next.lastVersion++
 	}
-	outcome := Outcome{ExpiresAtMs: m.plan[0].expiry.ExpiresAtMs}
+	outcome := Outcome{Status: accepted, ExpiresAtMs: m.plan[0].expiry.ExpiresAtMs}
 	if c.versionRule != versionNever {
 		outcome.Version = m.next.lastVersion
 	}
