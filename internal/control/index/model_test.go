@@ -250,7 +250,7 @@ func checkDerivedState(t require.TestingT, replica *testReplica) {
 			expiry, err := (&wire.Head{ExpiresAtMs: head.ExpiresAtMs, ElapsedExpiryMs: head.ElapsedExpiryMs, EarliestExpiryMs: head.EarliestExpiryMs, OutageCount: head.OutageCount}).MarshalVT()
 			require.NoError(t, err)
 			reference := store.AppendCompactReferenceKey(nil, new(current.GetFingerprintKey()), id, key)
-			expected[string(reference)] = string(binary.AppendUvarint(nil, uint64(head.Size))) + string(expiry)
+			expected[string(reference)] = string(binary.AppendUvarint(nil, uint64(head.Size)<<1)) + string(expiry)
 		} else {
 			expected[string(store.AppendReferenceKey(nil, id, key))] = string(binary.BigEndian.AppendUint32(nil, head.Size))
 		}

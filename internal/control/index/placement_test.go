@@ -64,12 +64,26 @@ func TestEqualBytesUnderANewPrefixReplaceTheReference(t *testing.T) {
 
 // findHash returns nil only if the search has covered all that the group owns.
 func (h *harness) findHash(groupID uint32, tenantID uint64, value string) *wire.Head {
-	hash, start, end := body.Sum([]byte(value)), wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID, []byte{0xff})
+	return h.findHeadByHash(groupID, tenantID, body.Sum([]byte(value)))
+}
+
+func (h *harness) findHeadByHash(groupID uint32, tenantID uint64, hash body.Hash) *wire.Head {
+	start, end := wire.AppendIndexKey(nil, tenantID, nil), wire.AppendIndexKey(nil, tenantID, []byte{0xff})
 	response := call(h, h.service.ListKeys, &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: 1, Hash: hash[:]})
 	if len(response.MatchingHead) == 0 {
 		require.NotEmpty(h.t, response.SearchedSpans)
 	}
 	return decodeHead(h.t, response.MatchingHead)
+}
+
+func TestStorageIDWithAChosenPrefixIsNoHashOfAValue(t *testing.T) {
+	h := newHarness(t)
+	h.setFeatureLevel(release.FeatureLevel3)
+	write := h.newPut("key", "value")
+	require.Equal(t, committed, h.putChosen(firstGroup, write, 7))
+	tenantID := store.GetTenantID(write.Key)
+	require.NotNil(t, h.findHash(firstGroup, tenantID, "value"))
+	require.Empty(t, h.findHeadByHash(firstGroup, tenantID, body.Hash(getChosenID("value", 7))).GetHash())
 }
 
 func (h *harness) countHints(groupID uint32) (count int) {

@@ -127,13 +127,13 @@ func (s *Snapshot) searchCompactReferences(search *hashSearch, placement body.Pl
 	if search.matchingHead != nil {
 		return nil
 	}
-	secret, tenantID := s.GetFingerprintKey(), store.GetTenantID(search.span.Start)
-	bounds := store.GetOwnerBounds(secret.ComputeFingerprint(search.hash.GetStorageID(placement)), wire.GetTenantSerial(tenantID))
+	secret, tenantID, id := s.GetFingerprintKey(), store.GetTenantID(search.span.Start), search.hash.GetStorageID(placement)
+	bounds := store.GetOwnerBounds(secret.ComputeFingerprint(id), wire.GetTenantSerial(tenantID))
 	var live *wire.Head
 	scanCount := 0
 	err := s.scan(bounds, func(_, value []byte) bool {
-		if size, expiry := store.ParseCompactReferenceValue(value); s.isLive(search, expiry) {
-			live = &wire.Head{Hash: search.hash[:], Size: size, Placement: uint32(placement)}
+		if ref, expiry := store.ParseCompactReferenceValue(id, value); ref.Hash == search.hash && s.isLive(search, expiry) {
+			live = &wire.Head{Hash: search.hash[:], Size: ref.Size, Placement: uint32(placement)}
 		}
 		scanCount++
 		search.needsScan = scanCount == MaxListScanCount

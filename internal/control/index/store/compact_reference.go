@@ -60,13 +60,22 @@ func ParseCompactReferenceKey(databaseKey []byte) (fingerprint body.Fingerprint,
 	return fingerprint, tenantSerial
 }
 
+// appendCompactReferenceValue keeps the bytes of the hash that a chosen prefix replaces, because no storage node verifies them.
 func appendCompactReferenceValue(destination []byte, head HeadSummary) []byte {
-	return appendExpiry(binary.AppendUvarint(destination, uint64(head.Size)), head.Expiry)
+	if !head.HasHint() {
+		return appendExpiry(binary.AppendUvarint(destination, uint64(head.Size)<<1), head.Expiry)
+	}
+	destination = binary.AppendUvarint(destination, uint64(head.Size)<<1|1)
+	return appendExpiry(append(destination, head.Hash[:chosenPrefixSize]...), head.Expiry)
 }
 
-// ParseCompactReferenceValue ignores any bytes after the expiry.
-func ParseCompactReferenceValue(value []byte) (size uint32, expiry Expiry) {
-	decoded, length := binary.Uvarint(value)
-	expiry, _ = consumeExpiry(value[max(length, 0):])
-	return uint32(decoded), expiry
+// ParseCompactReferenceValue takes the value of a reference to id. It ignores any bytes after the expiry.
+func ParseCompactReferenceValue(id body.StorageID, value []byte) (ref body.Ref, expiry Expiry) {
+	sizeAndFlag, length := binary.Uvarint(value)
+	ref, rest := body.Ref{Hash: body.Hash(id), Size: uint32(sizeAndFlag >> 1), StorageID: id}, value[max(length, 0):]
+	if sizeAndFlag&1 != 0 {
+		rest = rest[copy(ref.Hash[:chosenPrefixSize], rest):]
+	}
+	expiry, _ = consumeExpiry(rest)
+	return ref, expiry
 }
