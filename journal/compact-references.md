@@ -11,6 +11,7 @@ A reference took 86 bytes, more than its head, and chosen placements added a hin
 | from 1 MiB | 167, unchanged | unchanged |
 
 `experiments/large-index/layout` made these with the product's encoders, 38-byte keys, and no metadata or expiry. A TTL still adds two records of 52 bytes.
+The reference has since gained two bytes of the hash ([why](bugs/from-hash-accepts-storage-id.md)), which gives 124.8 with 1 million keys.
 The 122 bytes come from 16.8 million keys, and the other sizes from 1 million, which gave 122.7 in their place. The times are from `measure-overwrites.sh`: 4 million keys, 2 million uniform overwrites with their compactions,
 and all variants at once on 6 reserved cores of a busy machine, three times. Steal time was under 1%. Larger stores compact more, so 133 million keys will cost more; that was not run.
 
