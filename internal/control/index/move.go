@@ -2,9 +2,13 @@ package index
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -23,6 +27,7 @@ func (s *Service) StepMove(request *wire.StepMoveRequest, reply func(*wire.StepM
 	}
 	if err == nil && request.Chunk != nil {
 		err = g.checkSourceTime(request.Chunk.TimeMs)
+		err = cmp.Or(err, g.checkSourceLevel(request.Chunk))
 	}
 	if err != nil {
 		reply(nil, err)
@@ -58,6 +63,15 @@ func checkMoveStep(step *wire.StepMoveRequest) error {
 		return rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
 	return checkKeys(chunk.GetKeys()...)
+}
+
+// checkSourceLevel keeps chosen placements out of a group below feature level 3, which has no key for their hints.
+func (g *group) checkSourceLevel(chunk *wire.MoveChunk) error {
+	isChosen := func(head []byte) bool { return store.ParseHeadSummary(head).Placement != body.PlacedByHash }
+	if !g.service.options.Maps.Get().HasFeatureLevel(release.FeatureLevel3) && slices.ContainsFunc(chunk.Heads, isChosen) {
+		return rpc.Errorf(rpc.CodeUnavailable, "the chunk needs feature level %d, which the leader of group %d has not received", release.FeatureLevel3, g.id)
+	}
+	return nil
 }
 
 // checkSourceTime keeps the wrong time of one group from expiring the keys of the other.

@@ -141,6 +141,21 @@ func TestHintsFollowExpiryMovesAndPurges(t *testing.T) {
 	}
 }
 
+func TestImportOfAChosenPlacementWaitsForLevel3(t *testing.T) {
+	h := newHarness(t)
+	h.setFeatureLevel(release.FeatureLevel3)
+	require.Equal(t, committed, h.putChosen(firstGroup, h.newPut("m", "m"), 1))
+	h.setFeatureLevel(release.FeatureLevel2) // The map of the target's leader is behind.
+	move := h.beginMove(1, firstGroup, secondGroup, "m", "n")
+	chunk := call(h, h.service.ExportMove, &wire.ExportMoveRequest{GroupId: firstGroup, Number: move.number})
+	step := &wire.StepMoveRequest{GroupId: secondGroup, Number: move.number, Span: move.span, Phase: wire.MovePhase_MOVE_PHASE_IMPORTING, Chunk: chunk}
+	require.ErrorContains(t, startCall(h, h.service.StepMove, step).waitForError(), "needs feature level 3")
+	h.setFeatureLevel(release.FeatureLevel3)
+	move.finish()
+	require.NotNil(t, h.findHash(secondGroup, testTenant, "m"))
+	require.Equal(t, 1, h.countHints(secondGroup))
+}
+
 func TestAuditFindsWrongHintsAndARebuildCorrectsThem(t *testing.T) {
 	h := newHarness(t)
 	h.setFeatureLevel(release.FeatureLevel3)
