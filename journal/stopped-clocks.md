@@ -39,6 +39,7 @@ Both pass now. No real machine was suspended or paused.
   Taking a larger advance for a pause would also catch `paused_gateway_misses_control_outage` for admin changes, but one node that restarts with a wrong clock would then fail every open request. So it only leaves the question open.
 - Usage, metrics and scrape targets need no reply with a time, and a revoked token got all three after a pause of 8 s (`paused_gateway_shows_metrics_to_revoked_token`). They now repeat the survey that confirms the tokens.
   A read from the root group would have left the gap open while that group has no leader, and a sample of the uptimes after a restart of the control nodes. Each of these requests costs a round trip more, which concurrent ones share.
+- The Workers KV routes that list and describe namespaces had the same gap, which the same script showed. They already read the tenants from the root group, so a second lookup of the token after that read closes it.
 
 ## Gaps that stay
 

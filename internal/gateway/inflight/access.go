@@ -1,6 +1,7 @@
 package inflight
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -110,7 +111,8 @@ func (r *Request) FindTenant(name string) (clustermap.Account, error) {
 	if err := r.ConfirmValidity(); err != nil { // The root group is not the cause of this timeout.
 		return clustermap.Account{}, err
 	}
-	return r.admitter.Directory.FindByName(r.Task, name, r.Deadline)
+	account, err := r.admitter.Directory.FindByName(r.Task, name, r.Deadline)
+	return account, cmp.Or(r.checkTokenAgain(), err)
 }
 
 // FindTenantByID returns the active tenant with tenantID, or 401.
@@ -124,5 +126,15 @@ func (r *Request) FindTenantByID(tenantID uint64) (clustermap.Account, error) {
 
 // ReadTenants returns the tenant directory, with every change that was acknowledged before the call.
 func (r *Request) ReadTenants() (*clustermap.Tenants, error) {
-	return r.admitter.Directory.GetTenants(), r.admitter.Directory.Refresh(r.Task, r.Deadline)
+	err := r.admitter.Directory.Refresh(r.Task, r.Deadline)
+	return r.admitter.Directory.GetTenants(), cmp.Or(r.checkTokenAgain(), err)
+}
+
+// checkTokenAgain follows an update of the directory. Its replies carry no time, so they show no pause of this machine,
+// during which the token may have been revoked.
+func (r *Request) checkTokenAgain() error {
+	if !r.hasToken || !r.isAuthenticated {
+		return nil
+	}
+	return r.admitter.Directory.CheckToken(r.tokenHash)
 }

@@ -50,7 +50,12 @@ func (d *Directory) CheckRevocation(task *eventloop.Task, token []byte) error {
 	if isInOutage := !d.isConfirmed(now) && d.isRecent(&d.failedAt, maxFailureAge, now); !isInOutage {
 		_ = d.surveyNodes(task, now.Add(revocationCheckTimeout)) // Its only error is the timeout.
 	}
-	if _, ok := d.tenants.FindGrant(clustermap.HashToken(token)); !ok {
+	return d.CheckToken(clustermap.HashToken(token))
+}
+
+// CheckToken refuses a token that the copy lacks. The caller has just brought the copy up to date.
+func (d *Directory) CheckToken(hash clustermap.TokenHash) error {
+	if _, ok := d.tenants.FindGrant(hash); !ok {
 		return errTokenInvalid
 	}
 	return nil

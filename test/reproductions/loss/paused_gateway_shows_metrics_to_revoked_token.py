@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A gateway's virtual machine is paused for 8 s, and two tokens are revoked meanwhile. Their requests for usage, metrics
-and scrape targets wait in its sockets. No reply that these requests need carries a group's time.
+"""A gateway's virtual machine is paused for 8 s, and three tokens are revoked meanwhile. Their requests for usage, metrics,
+scrape targets and namespaces wait in its sockets. No reply that these requests need carries a group's time.
 
 Fails if a revoked token gets one of them.
 """
@@ -10,17 +10,19 @@ from cluster import Client, Cluster, assert_behavior, require_setup, run_scenari
 from stopped_clocks import PAUSE_OF_ALL_CLOCKS, pause_machines, read_status
 
 PAUSE_SECONDS = 8
-PATHS_BY_TOKENS_PATH = {
-    "/v1/admin/tenants/default/tokens": ["/v1/usage"],
-    "/v1/admin/tokens": ["/metrics", "/v1/admin/scrape-targets"],
-}
+NAMESPACES_PATH = "/client/v4/accounts/any/storage/kv/namespaces"
+TOKEN_CASES = [  # The path that creates a token, its read_only, and the paths that it requests.
+    ("/v1/admin/tenants/default/tokens", True, ["/v1/usage", NAMESPACES_PATH + "/default"]),
+    ("/v1/admin/tokens", True, ["/metrics", "/v1/admin/scrape-targets"]),
+    ("/v1/admin/tokens", False, [NAMESPACES_PATH]),
+]
 
 
 def check_scenario():
     with Cluster(gateway_count=2) as cluster:
         admin, clients_by_path, token_paths = cluster.admin, {}, []
-        for tokens_path, paths in PATHS_BY_TOKENS_PATH.items():
-            token = admin.send_request("POST", tokens_path, {"read_only": True}).parse_json()
+        for tokens_path, is_read_only, paths in TOKEN_CASES:
+            token = admin.send_request("POST", tokens_path, {"read_only": is_read_only}).parse_json()
             token_paths.append(f"{tokens_path}/{token['id']}")
             clients_by_path |= {path: Client(cluster.port + 1, token["token"]) for path in paths}
         for path, client in clients_by_path.items():
