@@ -12,5 +12,8 @@
 - **Rejected:** A reply only after the count's commit would stop gets while only the root group lacks a majority. A mapped file on a disk would let that disk stall gets, and one in `/dev/shm` would never be removed.
 - **What remains:** A crashed or lost machine, and a gateway without the directory, lose what they lost before. A kill also loses counts that are moving into a report, those of tenants that evicted each other from a slot,
   and those beyond a report's 50,000 rows. Below feature level 2, the unacknowledged report is dropped.
+- **Designs for that, reasoned and not built:** Storing the report before the slots are cleared needs a mark in each slot, so that the next process subtracts each row once, and a slot has no free byte.
+  `Add` writes the checksum and the row separately, so a kill between them discards that slot too; that needs two copies per slot. Evicted rows need a table in the file that can grow.
+  Waiting for a locked file would delay every start beside a process that still runs, and any timeout leaves the case open.
 - **Cost** (not benchmarked): 7 MiB of tmpfs per gateway. A request does the same work. Operators must copy the unit again.
 - **Test:** `TestNextProcessReportsTheCountsOfKilledOnesOnce`, `TestInheritedRequestReportCountsOnce`. The script now sets the directory; `kb54_machine_crash_loses_request_counts` does not, and is expected to fail.
