@@ -27,19 +27,23 @@ func runEdgeScenario(t *testing.T, driver history.Driver) {
 		s.RequirePartitions()
 		s.options.MaxReplyTime = 0 // An edge process repeats a request for up to 30 s.
 		edges, gateways, isNative := s.ListNodes(testcluster.Edge), s.ListNodes(testcluster.Gateway), driver.HasVersions()
-		var endpoints []string
+		var nativeEndpoints []string
 		for _, name := range edges {
-			address := s.GetNode(name).Address
-			if isNative {
-				address = s.GetNode(name).APIAddress
-			}
-			endpoints = append(endpoints, "http://"+address)
+			nativeEndpoints = append(nativeEndpoints, "http://"+s.GetNode(name).APIAddress)
+		}
+		endpoints := s.listEndpoints(edges)
+		if isNative {
+			endpoints = nativeEndpoints
 		}
 		s.recorder.UseEdges(endpoints)
 		workload := history.NewWorkload(s.recorder, *seed)
 		workload.CachedGetPercent, workload.HasPartialGets, workload.HasNativeTasks = 50, isNative, isNative
 		s.background.Go(func() { workload.Run(s.backgroundContext, tasksPerSecond) })
+		s.startFeeds(nativeEndpoints)
+		s.startFeeds(s.listEndpoints(gateways))
 		time.Sleep(2 * time.Second)
+		// A move expires the cursors of its keys, so only those of the other tenants last through several faults.
+		s.startRangeMovesOf(s.recorder.GetTenants()[tenantCount/2:])
 
 		cutOffEdge := func(targets ...string) injector {
 			return func(s *scenario, names ...string) func() {

@@ -15,14 +15,16 @@ import (
 var randomDuration = flag.Duration("duration", 2*time.Minute, "duration of the scenarios with random faults")
 
 // startRangeMoves keeps moving halves of the prefixes that the workload writes and scans.
-func (s *scenario) startRangeMoves() {
+func (s *scenario) startRangeMoves() { s.startRangeMovesOf(s.recorder.GetTenants()) }
+
+func (s *scenario) startRangeMovesOf(tenants []string) {
 	var groupIDs []uint32
 	for _, group := range s.GetStatus().Groups {
 		if group.Kind == admin.GroupIndex {
 			groupIDs = append(groupIDs, group.ID)
 		}
 	}
-	random, tenants := rand.New(rand.NewPCG(*seed, 1)), s.recorder.GetTenants()
+	random := rand.New(rand.NewPCG(*seed, 1))
 	s.startRepeatedCall("/v1/admin/ranges/move", func() any {
 		// The workload starts a new prefix about every 10 s, and hot keys stay in the first ones.
 		prefix := fmt.Sprintf("p%05d/", random.IntN(1+random.IntN(1+int(s.recorder.GetTime()/(10*time.Second)))))
@@ -37,6 +39,7 @@ func (s *scenario) startRangeMoves() {
 func TestRangeMovesFailNoRequest(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {
+		s.startFeeds(s.listEndpoints(nil))
 		s.startLoad()
 		s.startCollection()
 		s.startRangeMoves()
@@ -111,6 +114,7 @@ func injectRandomFaults(s *scenario) {
 	s.options.MaxReplyTime = 0 // Gateways are paused too.
 	corruptibleNode := s.chooseName(s.ListNodes(testcluster.Storage))
 	s.MoveToMemoryVolumes(corruptibleNode)
+	s.startFeeds(s.listEndpoints(nil))
 	s.startLoad()
 	s.startCollection()
 	s.startRangeMoves()

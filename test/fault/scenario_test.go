@@ -98,6 +98,19 @@ func (s *scenario) startLoad() {
 	time.Sleep(2 * time.Second)
 }
 
+// startFeeds follows the changes of every tenant, and of its prefix with the hot keys, until stopBackground.
+func (s *scenario) startFeeds(endpoints []string) {
+	for _, tenant := range s.recorder.GetTenants() {
+		for _, prefix := range []string{"", "p00000/"} {
+			s.background.Go(func() {
+				if s.recorder.FollowChanges(s.backgroundContext, tenant, prefix, endpoints) == 0 && prefix == "" {
+					s.t.Errorf("tenant %s got no change from %v", tenant, endpoints)
+				}
+			})
+		}
+	}
+}
+
 func (s *scenario) stopBackground() {
 	s.cancelBackground()
 	s.background.Wait()

@@ -29,6 +29,8 @@ const (
 	PromiseExpiry Promise = "expiry-punctual"
 	// PromiseScans: a scan returns every key that exists throughout, once, in byte order.
 	PromiseScans Promise = "scans-complete"
+	// PromiseFeeds: a change feed has the last change of every key, in order, and none that did not happen.
+	PromiseFeeds Promise = "changes-complete"
 	// PromiseAtMostOnce: a write takes effect at most once, and a repeat gets the first result.
 	PromiseAtMostOnce Promise = "at-most-once"
 	// PromiseRefusals: a write that got 412, 429 or 503 has no effect.
@@ -119,6 +121,7 @@ func Check(history *History, options Options) Report {
 		{PromiseNoRevival, analyzed.checkRevivals},
 		{PromiseExpiry, analyzed.checkExpiry},
 		{PromiseScans, analyzed.checkScans},
+		{PromiseFeeds, analyzed.checkFeeds},
 		{PromiseAtMostOnce, analyzed.checkAtMostOnce},
 		{PromiseRefusals, analyzed.checkRefusals},
 		{PromiseVersions, analyzed.checkVersions},

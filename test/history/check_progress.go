@@ -85,6 +85,10 @@ func (h *History) Summarize() string {
 			counts[fmt.Sprintf("%s/%s", operation.getVariantName(), attempt.Outcome)]++
 		}
 	}
+	for _, feed := range h.Feeds {
+		counts["changes/cursor"]++
+		counts["changes/page"] += len(feed.Pages)
+	}
 	var text strings.Builder
 	text.WriteString("attempts:")
 	for _, name := range slices.Sorted(maps.Keys(counts)) {

@@ -72,6 +72,20 @@ func (b *builder) scanKeys(pages ...[]*Entry) {
 	}
 }
 
+// startFeed takes a cursor of the prefix "k".
+func (b *builder) startFeed() {
+	b.Feeds = append(b.Feeds, &Feed{Tenant: "tenant", Prefix: "k"})
+	b.readFeed()
+}
+
+// readFeed adds a complete page to the last feed.
+func (b *builder) readFeed(changes ...Change) *FeedPage {
+	feed := b.Feeds[len(b.Feeds)-1]
+	feed.Pages = append(feed.Pages, FeedPage{Attempt: Attempt{Call: b.now + time.Millisecond, Return: b.now + 2*time.Millisecond}, Changes: changes})
+	b.now += 2 * time.Millisecond
+	return &feed.Pages[len(feed.Pages)-1]
+}
+
 func (b *builder) locateKey(key string, domains ...string) {
 	reply := Reply{Outcome: OutcomeOK}
 	for _, domain := range domains {
@@ -118,6 +132,24 @@ func TestCheckAcceptsLegalHistories(t *testing.T) {
 			b.deleteKey("k", OutcomeOK)
 			b.getAbsentKey("k")
 			b.scanKeys(nil)
+		},
+		"feed has only the last change, after an incomplete page": func(b *builder) {
+			b.startFeed()
+			b.deleteKey("k", OutcomeOK)
+			b.readFeed()
+			b.putKey("k", "a", 1)
+			b.putKey("k", "b", 2)
+			b.readFeed().HasMore = true
+			b.readFeed(Change{"k", 2, false})
+			b.deleteKey("k", OutcomeOK)
+			b.readFeed(Change{"k", 2, true})
+		},
+		"feed has an unknown put and its expiry": func(b *builder) {
+			b.startFeed()
+			b.add(makePut("k", "a"), unknownReply).TTLSeconds = 3
+			b.readFeed()
+			b.now += 3 * time.Second
+			b.readFeed(Change{"k", 7, false}, Change{"k", 7, true})
 		},
 		"unknown put takes effect late": func(b *builder) {
 			b.add(makePut("k", "a"), unknownReply, rejectedReply)
@@ -273,6 +305,42 @@ var plantedCases = []plantedCase{
 		b.scanKeys(makePage("k"), nil)
 		b.Operations[len(b.Operations)-2].Limit = 2
 	}},
+	{"feed omits a put", PromiseFeeds, func(b *builder) { b.startFeed(); b.putKey("k", "b", 2); b.readFeed() }},
+	{"feed omits the last put", PromiseFeeds, func(b *builder) {
+		b.startFeed()
+		b.putKey("k", "b", 2)
+		b.putKey("k", "c", 3)
+		b.readFeed(Change{"k", 2, false})
+	}},
+	{"feed omits the last put, whose version is unknown", PromiseFeeds, func(b *builder) {
+		b.startFeed()
+		b.putKey("k", "b", 0)
+		b.readFeed(Change{"k", 2, false})
+		b.putKey("k", "c", 0)
+		b.readFeed()
+	}},
+	{"feed omits the delete of an older key", PromiseFeeds, func(b *builder) { b.startFeed(); b.deleteKey("k", OutcomeOK); b.readFeed() }},
+	{"feed omits the delete after a put", PromiseFeeds, func(b *builder) {
+		b.startFeed()
+		b.putKey("k", "b", 2)
+		b.deleteKey("k", OutcomeOK)
+		b.readFeed(Change{"k", 2, false})
+	}},
+	{"feed out of order", PromiseFeeds, func(b *builder) {
+		b.startFeed()
+		b.putKey("k", "b", 2)
+		b.putKey("k", "c", 3)
+		b.readFeed(Change{"k", 3, false}, Change{"k", 2, false}).HasMore = true
+	}},
+	{"feed has a rejected put", PromiseFeeds, func(b *builder) {
+		b.startFeed()
+		b.add(makePut("k", "b"), rejectedReply)
+		b.readFeed(Change{"k", 2, false})
+	}},
+	{"feed has a put before its cursor", PromiseFeeds, func(b *builder) { b.startFeed(); b.readFeed(Change{"k", 1, false}) }},
+	{"feed invents a delete", PromiseFeeds, func(b *builder) { b.startFeed(); b.readFeed(Change{"k", 1, true}) }},
+	{"feed leaves its prefix", PromiseFeeds, func(b *builder) { b.startFeed(); b.putKey("x", "b", 2); b.readFeed(Change{"x", 2, false}) }},
+	{"feed with an undocumented status", PromiseFeeds, func(b *builder) { b.startFeed(); b.readFeed().IsMalformed = true }},
 	{"repeat gets a new version", PromiseAtMostOnce, func(b *builder) {
 		b.add(makePut("k", "b"), Reply{Outcome: OutcomeOK, Version: 2}, Reply{Outcome: OutcomeOK, Version: 3})
 	}},
@@ -323,6 +391,8 @@ func TestCheckFailsClusterThatRefusesEverything(t *testing.T) {
 func TestSavedHistoryLoadsUnchanged(t *testing.T) {
 	saved := buildHistory(func(b *builder) {
 		b.Events = []Event{{time.Second, "kill"}}
+		b.startFeed()
+		b.readFeed(Change{"k", 1, true})
 		b.scanKeys([]*Entry{{"k", 1, sumText("a")}})
 		b.locateKey("k", "domain-0")
 	})

@@ -13,6 +13,7 @@ import (
 type fileHeader struct {
 	Events       []Event
 	LoadDuration time.Duration
+	Feeds        []*Feed
 }
 
 // Save writes the history to path as gzip-compressed JSON lines.
@@ -24,7 +25,7 @@ func (h *History) Save(path string) (err error) {
 	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // Fails only for an invalid level.
 	defer func() { err = errors.Join(err, compressor.Close(), file.Close()) }()
 	encoder := json.NewEncoder(compressor)
-	if err := encoder.Encode(fileHeader{h.Events, h.LoadDuration}); err != nil {
+	if err := encoder.Encode(fileHeader{h.Events, h.LoadDuration, h.Feeds}); err != nil {
 		return err
 	}
 	for _, operation := range h.Operations {
@@ -51,7 +52,7 @@ func Load(path string) (_ *History, err error) {
 	if err := decoder.Decode(&header); err != nil {
 		return nil, fmt.Errorf("read header of history %s: %w", path, err)
 	}
-	history := &History{Events: header.Events, LoadDuration: header.LoadDuration}
+	history := &History{Events: header.Events, LoadDuration: header.LoadDuration, Feeds: header.Feeds}
 	entries := entryTable{}
 	for decoder.More() {
 		operation := new(Operation)

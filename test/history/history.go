@@ -189,6 +189,7 @@ type Event struct {
 // History is the complete record of a run.
 type History struct {
 	Operations []*Operation
+	Feeds      []*Feed
 	Events     []Event
 	// LoadDuration is the time at which the load ended and the final reads began.
 	LoadDuration time.Duration

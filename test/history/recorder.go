@@ -79,7 +79,7 @@ func (r *Recorder) AddEvent(description string) {
 func (r *Recorder) GetHistory() *History {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &History{slices.Clone(r.history.Operations), slices.Clone(r.history.Events), r.history.LoadDuration}
+	return &History{slices.Clone(r.history.Operations), slices.Clone(r.history.Feeds), slices.Clone(r.history.Events), r.history.LoadDuration}
 }
 
 // Send makes one attempt at endpoint, or at a random one if endpoint is empty.

@@ -33,6 +33,18 @@ var defects = []defect{
 		substitutions: []substitution{{"edge/write.go", "defer c.server.invalidateKey(session.getCacheKey(key))", ""}},
 	},
 	{
+		name: "change cursor outlives a move", scenario: "TestRangeMovesFailNoRequest", expected: []history.Promise{history.PromiseFeeds},
+		substitutions: []substitution{
+			{"gateway/readpath/changes.go", " || len(response.MovedSpans) > 0", ""},
+			{"gateway/readpath/changes.go", "return owned.Covers(span)", "return true"},
+		},
+	},
+	{
+		name: "full page of changes skips an entry", scenario: "TestRangeMovesFailNoRequest",
+		expected:      []history.Promise{history.PromiseFeeds},
+		substitutions: []substitution{{"control/index/changelog/read.go", "= p.index, p.changeCount, true", "= next.index, 0, true"}},
+	},
+	{
 		name: "one node omits references", scenario: "TestCollectionWithLongPauses",
 		substitutions: []substitution{omitReferences, preferDamagedNode},
 	},
