@@ -83,6 +83,22 @@ func TestPowerLoss(t *testing.T) {
 	})
 }
 
+// Only one role's syncs block at a time, because a put that waits for the other would hide an early acknowledgement.
+func TestPowerLossWhileSyncsAreBlocked(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		nodeSets := [][]string{s.ListNodes(testcluster.Control), s.ListNodes(testcluster.Storage)}
+		volumes := []*testcluster.OuterVolume{s.MoveToNestedVolumes(nodeSets[0]...), s.MoveToNestedVolumes(nodeSets[1]...)}
+		s.startLoad()
+		for index, volume := range volumes {
+			volume.CutPowerAfter(func() { time.Sleep(time.Second) })
+			s.StartNodes(nodeSets[index]...)
+			s.waitForService()
+			time.Sleep(faultDuration)
+		}
+	})
+}
+
 // The final reads run while the domain is still down, on gateways with empty caches. They expect one
 // copy only: the third write of a put is not awaited, and the other witness may be in the lost domain.
 func TestDomainLoss(t *testing.T) {

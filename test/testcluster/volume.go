@@ -77,11 +77,18 @@ func (c *Cluster) MoveToLoopVolumes(names ...string) {
 	requireIsolatedTools(c.t, "mkfs.ext4", "mount")
 	RequireLoopDevices(c.t)
 	c.moveToVolumes(names, func(name, directory string) {
-		image := filepath.Join(c.makeScratchDirectory(name), "ext4.image")
-		runCommand(c.t, "mkfs.ext4", "-q", "-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard", image, fmt.Sprintf("%dk", volumeBytes>>10))
-		c.loopImages[name] = image
-		c.mountImage(image, directory)
+		c.mountNewImage(name, filepath.Join(c.makeScratchDirectory(name), "ext4.image"), directory)
 	})
+}
+
+func (c *Cluster) createImage(image string, sizeBytes int) {
+	runCommand(c.t, "mkfs.ext4", "-q", "-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard", image, fmt.Sprintf("%dk", sizeBytes>>10))
+}
+
+func (c *Cluster) mountNewImage(name, image, directory string) {
+	c.createImage(image, volumeBytes)
+	c.loopImages[name] = image
+	c.mountImage(image, directory)
 }
 
 // mountImage lengthens the journal's commit interval, so that only the node's own syncs persist anything soon.
