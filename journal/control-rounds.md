@@ -85,6 +85,9 @@ One node could lead all groups of an idle cell and share their frames, syncs and
 
 The spare is the witness that answered last when all three were called. That happens every 200 ms, after 3 ms without a quorum, and after a failure. So a group with few writes behaves as before, and a spare is never far behind.
 
+A review found that this held only while writes continued: the spare of a group that became idle never got the last 200 ms of positions. One witness with an empty disk and a rollback could then hide those writes.
+A skipped position now starts a timer of 200 ms, which sends the spare the newest one. That adds at most 5 calls per second, group and spare (calculated).
+
 ### Entries and granted rounds
 
 A leader used to wait for the gateways' grid of 8 ms. It now proposes at once, and holds later requests for at most 5 ms while an entry is in flight, or from 1,000 requests a second on.

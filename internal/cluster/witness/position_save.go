@@ -12,8 +12,7 @@ import (
 const (
 	// hedgeDelay is how long a position waits for the first witnesses before the spare receives it too.
 	hedgeDelay = 3 * time.Millisecond
-	// spareRefreshInterval bounds how far a spare is behind while its group is written. A group with fewer entries calls
-	// all witnesses for each.
+	// spareRefreshInterval bounds how far a spare is behind. A group with fewer entries calls all witnesses for each.
 	spareRefreshInterval = 200 * time.Millisecond
 )
 
@@ -80,7 +79,7 @@ func (s *positionSave) callWitness(nodeID uint32) {
 	})
 }
 
-// recordSuccess cancels the hedge at a quorum, or selects the next spare if all witnesses were called.
+// recordSuccess replaces the hedge by a trailing save at a quorum, or selects the next spare if all witnesses were called.
 func (s *positionSave) recordSuccess(nodeID uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -89,6 +88,7 @@ func (s *positionSave) recordSuccess(nodeID uint32) {
 		return
 	}
 	if s.uncalledID != 0 {
+		s.recorder.scheduleTrailingSave(groupWitness{s.groupID, s.uncalledID}, s.position)
 		s.uncalledID = 0
 		s.stopHedge()
 		return
@@ -98,4 +98,29 @@ func (s *positionSave) recordSuccess(nodeID uint32) {
 			s.recorder.spares.Store(s.groupID, spareWitness{awaitedID, s.recorder.options.Runtime.Now()})
 		}
 	}
+}
+
+type groupWitness struct{ groupID, nodeID uint32 }
+
+// scheduleTrailingSave sends position, or a later one, to spare within spareRefreshInterval. The group may become idle,
+// and its last positions would then stay on only a Quorum of witnesses, one of which can lose its disk.
+func (r *Recorder) scheduleTrailingSave(spare groupWitness, position *wire.CommitPosition) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	unsent, isScheduled := r.unsentPositions[spare]
+	if !isScheduled {
+		r.options.StartTimer(spareRefreshInterval, func() { r.sendTrailingSave(spare) })
+	}
+	if !isScheduled || position.IsAfter(unsent) {
+		r.unsentPositions[spare] = position
+	}
+}
+
+func (r *Recorder) sendTrailingSave(spare groupWitness) {
+	r.mutex.Lock()
+	position := r.unsentPositions[spare]
+	delete(r.unsentPositions, spare)
+	r.mutex.Unlock()
+	// No write waits for the result, and the next call that one waits for detects a failed witness.
+	r.sendPosition(r.options.Maps.Get().GetTarget(spare.nodeID), spare.groupID, position, nil, func(error) {})
 }

@@ -21,10 +21,15 @@ type Recorder struct {
 	options        Options
 	failingNodeIDs sync.Map // the witnesses whose last wire.RecordCommits failed
 	spares         sync.Map // a spareWitness by group id
+
+	mutex           sync.Mutex
+	unsentPositions map[groupWitness]*wire.CommitPosition // each has one timer for its trailing save
 }
 
 // NewRecorder returns a recorder that expects every witness to answer.
-func NewRecorder(options Options) *Recorder { return &Recorder{options: options} }
+func NewRecorder(options Options) *Recorder {
+	return &Recorder{options: options, unsentPositions: map[groupWitness]*wire.CommitPosition{}}
+}
 
 // quorumWait calls done once, when Quorum results are nil or none is pending.
 type quorumWait struct {

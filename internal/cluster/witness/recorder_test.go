@@ -22,6 +22,10 @@ type testRecorder struct {
 	pendingCalls map[uint32]func(response, attachment []byte, err error)
 	fireHedge    func() // nil unless the timer is set
 	doneCount    int
+	lastIndex    uint64
+	sentIndexes  map[uint32]uint64 // the last one by node id
+	// trailingTimers are the timers of spareRefreshInterval that have not fired.
+	trailingTimers []func()
 }
 
 // runWithRecorder starts test after an entry that witness 12 has saved last.
@@ -31,11 +35,15 @@ func runWithRecorder(t *testing.T, test func(*testing.T, *testRecorder)) {
 		for _, nodeID := range current.PlacementGroups[0].Members {
 			current.Nodes[nodeID] = &wire.Node{Id: nodeID, State: wire.NodeState_NODE_STATE_UP}
 		}
-		r, holder := &testRecorder{}, clustermap.NewHolder()
+		r, holder := &testRecorder{sentIndexes: map[uint32]uint64{}}, clustermap.NewHolder()
 		holder.Publish(current)
 		r.Recorder = NewRecorder(Options{
 			Maps: holder, Client: rpc.NewClientWithTransport(r), Runtime: pace.SystemRuntime{},
-			StartTimer: func(_ time.Duration, run func()) func() {
+			StartTimer: func(delay time.Duration, run func()) func() {
+				if delay == spareRefreshInterval {
+					r.trailingTimers = append(r.trailingTimers, run)
+					return nil
+				}
 				r.fireHedge = run
 				return func() { r.fireHedge = nil }
 			},
@@ -47,13 +55,15 @@ func runWithRecorder(t *testing.T, test func(*testing.T, *testRecorder)) {
 	})
 }
 
-func (r *testRecorder) StartCall(target rpc.Target, _ rpc.Encodable, _ []byte, _ time.Duration, done func(response, attachment []byte, err error)) {
+func (r *testRecorder) StartCall(target rpc.Target, request rpc.Encodable, _ []byte, _ time.Duration, done func(response, attachment []byte, err error)) {
 	r.pendingCalls[target.NodeID] = done
+	r.sentIndexes[target.NodeID] = request.(*wire.WitnessedCommits).Positions[testGroupID].Index
 }
 
 func (r *testRecorder) startCommit() (calledIDs []uint32) {
 	r.pendingCalls, r.fireHedge, r.doneCount = map[uint32]func([]byte, []byte, error){}, nil, 0
-	r.RecordCommit(testGroupID, &wire.CommitPosition{Term: 1, Index: 1}, func() { r.doneCount++ })
+	r.lastIndex++
+	r.RecordCommit(testGroupID, &wire.CommitPosition{Term: 1, Index: r.lastIndex}, func() { r.doneCount++ })
 	return slices.Sorted(maps.Keys(r.pendingCalls))
 }
 
@@ -74,6 +84,24 @@ func TestPositionGoesToTheTwoFastestWitnessesAndWaitsForBoth(t *testing.T) {
 
 		time.Sleep(spareRefreshInterval)
 		require.Equal(t, []uint32{11, 12, 13}, r.startCommit())
+	})
+}
+
+func TestSpareGetsTheLastPositionOfAnIdleGroup(t *testing.T) {
+	runWithRecorder(t, func(t *testing.T, r *testRecorder) {
+		for range 2 {
+			require.Equal(t, []uint32{11, 13}, r.startCommit())
+			earlierCalls := r.pendingCalls
+			require.Equal(t, []uint32{11, 13}, r.startCommit())
+			r.answerCalls(nil, 11, 13)
+			r.pendingCalls = earlierCalls // The earlier position reaches its quorum last.
+			r.answerCalls(nil, 11, 13)
+
+			require.Len(t, r.trailingTimers, 1)
+			r.trailingTimers[0]()
+			r.trailingTimers = nil
+			require.Equal(t, r.lastIndex, r.sentIndexes[12])
+		}
 	})
 }
 
