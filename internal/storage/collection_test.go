@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage/segment"
 )
@@ -101,6 +102,16 @@ func TestCollectionKeepsCommittedCopy(t *testing.T) {
 				} else {
 					response.References[0] = response.References[0][:20]
 				}
+			}
+			require.False(c.t, node.reconcileOne().IsComplete)
+		},
+		"reference is truncated beside valid fingerprints": func(c *testCluster, node *testNode, value segment.Body) {
+			c.putKey("a", value, 1, 2)
+			c.fence()
+			c.groups[lowGroupID].fingerprintKey = &body.FingerprintKey{1}
+			c.groups[lowGroupID].editResponse = func(response *wire.ListReferencesResponse) {
+				require.Len(c.t, response.Fingerprints[0], body.FingerprintSize)
+				response.Fingerprints[0], response.References[0] = nil, value.StorageID[:20]
 			}
 			require.False(c.t, node.reconcileOne().IsComplete)
 		},

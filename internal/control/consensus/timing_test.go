@@ -229,12 +229,21 @@ func TestPausedFollowerDelaysACommitOnlyBriefly(t *testing.T) {
 
 func TestGroupsShareFrames(t *testing.T) {
 	t.Parallel()
-	n := newSlowNetwork(t, 3, 20)
-	n.simulator.RunFor(time.Second)
-	initialFrameCount := n.frameCount
-	n.simulator.RunFor(time.Second)
+	countFramesPerSecond := func(hasProbes bool) int {
+		n := newSlowNetwork(t, 3, 20)
+		if getTaskDelay := n.simulator.TaskDelay; !hasProbes {
+			n.simulator.TaskDelay = func(nodeID uint32, name string) time.Duration {
+				return getTaskDelay(nodeID, name) + holdProbes(nodeID, name)
+			}
+		}
+		n.simulator.RunFor(time.Second)
+		initialFrameCount := n.frameCount
+		n.simulator.RunFor(time.Second)
+		return n.frameCount - initialFrameCount
+	}
 	const orderedPairCount, tickCount, probeCount = 6, 11, 3 // Probes for slow nodes leave between the ticks.
-	require.LessOrEqual(t, n.frameCount-initialFrameCount, 2*orderedPairCount*(tickCount+probeCount))
+	require.LessOrEqual(t, countFramesPerSecond(false), 2*orderedPairCount*tickCount)
+	require.LessOrEqual(t, countFramesPerSecond(true), 2*orderedPairCount*(tickCount+probeCount))
 }
 
 func TestReadBarriersShareRounds(t *testing.T) {

@@ -59,9 +59,10 @@ func TestFieldCountIsIndependentOfReadBoundaries(t *testing.T) {
 
 func TestLargeHeaderIsFreedAfterItsHandler(t *testing.T) {
 	exchange := &Exchange{server: &Server{handler: handlerFunc(func(*Exchange) {})}}
-	exchange.takeMessages()
-	exchange.parser.Set("A", strings.Repeat("a", maxRetainedHeaderBytes))
-	exchange.parsedByteCount = len("A") + maxRetainedHeaderBytes
+	value := strings.Repeat("a", maxRetainedHeaderBytes)
+	exchange.input.getReader().Reset(strings.NewReader("GET / HTTP/1.1\r\nA: " + value + "\r\nHost: a\r\n\r\n"))
+	require.NoError(t, exchange.readHeader())
+	require.Equal(t, value, string(exchange.parser.Peek("A")))
 	exchange.callHandler(nil)
 	exchange.parser.Reset()
 	exchange.parser.Set("A", "a")
