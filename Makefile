@@ -49,6 +49,7 @@ test-peers:
 test-typescript: build
 	@scripts/require-command.sh npm nodejs npm
 	cd clients/typescript && npm ci --no-audit --no-fund && npm test
+	clients/typescript/test/install-from-git.sh
 	node --test internal/gateway/statuspage/page.test.mjs
 
 test-clients: build
