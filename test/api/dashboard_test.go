@@ -82,7 +82,7 @@ func collectQueries(t *testing.T, panels []dashboardPanel, queries map[dashboard
 
 func waitUntilServing(t *testing.T, target string) {
 	t.Helper()
-	request, err := http.NewRequest("GET", target, nil)
+	request, err := http.NewRequest(http.MethodGet, target, nil)
 	require.NoError(t, err)
 	waitForStatus(t, http.StatusOK, func() *http.Request { return request })
 }
@@ -101,6 +101,7 @@ func startPrometheus(t *testing.T, executable, edgeAddress string) string {
 	).Replace(string(configuration))
 	require.NoError(t, os.WriteFile(path, []byte(adapted), 0o600))
 	token := decodeJSON[admin.Token](t, callAdmin(t, 201, "POST", "/tokens", `{"read_only": true}`))
+	t.Cleanup(func() { callAdmin(t, 204, "DELETE", "/tokens/"+token.ID, "") })
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "monitoring-token"), []byte(token.Token), 0o600))
 	startProcess(t, executable, "--config.file", path, "--storage.tsdb.path", filepath.Join(directory, "data"),
 		"--web.listen-address", address, "--log.level", "warn")
@@ -130,7 +131,7 @@ func sendDashboardLoad(t *testing.T, tenant namespace, edgeAddress string) {
 func checkQuery(t *testing.T, prometheusURL string, query dashboardQuery) error {
 	t.Helper()
 	expression := strings.ReplaceAll(query.Expr, "$__rate_interval", "5m")
-	request, err := http.NewRequest("GET", prometheusURL+"/api/v1/query?query="+url.QueryEscape(expression), nil)
+	request, err := http.NewRequest(http.MethodGet, prometheusURL+"/api/v1/query?query="+url.QueryEscape(expression), nil)
 	require.NoError(t, err)
 	series := decodeJSON[struct {
 		Data struct {
