@@ -1535,12 +1535,15 @@ components:
         cluster_id: {type: string}
         generation: {type: integer, description: The high bits of the versions that the cluster issues.}
         settings: {$ref: "#/components/schemas/Settings"}
+        feature_level: {type: integer}
         directory: {type: string, format: byte, description: "The active tenants and the hashes of tokens, as a TenantDelta of tenant.proto."}
     ImportDirectoryRequest:
       type: object
       required: [directory]
       properties:
         directory: {type: string, format: byte, description: "As in Catalog. Tenants without an id are created, and all tokens are added."}
+        requires_unique_titles: {type: boolean, description: Refuses to create a tenant with the title of another that is not in title_sharers. It needs feature level 3.}
+        title_sharers: {type: array, items: {type: string}, description: Names of tenants.}
     RaiseGenerationRequest:
       type: object
       required: [generation]

@@ -11,6 +11,8 @@ type Catalog struct {
 	// Generation is in the high bits of the versions that the cluster issues.
 	Generation uint64   `json:"generation"`
 	Settings   Settings `json:"settings"`
+	// FeatureLevel is that of Status. Release 33871786 omits it.
+	FeatureLevel uint32 `json:"feature_level,omitempty"`
 	// Directory encodes the active tenants and the hashes of their tokens and of the admin tokens.
 	Directory []byte `json:"directory"`
 }
@@ -19,6 +21,10 @@ type Catalog struct {
 type ImportDirectoryRequest struct {
 	// Directory is encoded as in Catalog. Tenants without an id are created, and all tokens are added.
 	Directory []byte `json:"directory"`
+	// RequiresUniqueTitles refuses to create a tenant with the title of another whose name is not in TitleSharers.
+	// It needs feature level 3.
+	RequiresUniqueTitles bool     `json:"requires_unique_titles,omitempty"`
+	TitleSharers         []string `json:"title_sharers,omitempty"`
 }
 
 // RaiseGenerationRequest is the body of POST /catalog/generation.
@@ -33,8 +39,12 @@ func (c *Client) GetCatalog(ctx context.Context) (*Catalog, error) {
 
 // ImportDirectory adds tenants and tokens from a catalog.
 func (c *Client) ImportDirectory(ctx context.Context, directory []byte) error {
-	target := route{method: http.MethodPost, path: "/catalog/directory"}
-	return c.send(ctx, target, ImportDirectoryRequest{directory}, nil)
+	return c.ImportDirectoryWithOptions(ctx, ImportDirectoryRequest{Directory: directory})
+}
+
+// ImportDirectoryWithOptions is ImportDirectory with the other fields of the request.
+func (c *Client) ImportDirectoryWithOptions(ctx context.Context, request ImportDirectoryRequest) error {
+	return c.send(ctx, route{method: http.MethodPost, path: "/catalog/directory"}, request, nil)
 }
 
 // RaiseGeneration returns once every new version exceeds all earlier ones of the cluster, and belongs to generation

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -128,7 +129,7 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 	if directory.Tenants, err = options.selectTenants(backup, directory.Tenants); err != nil {
 		return nil, err
 	}
-	current, targetIDs, err := options.matchTenants(ctx, cluster, directory.Tenants)
+	current, _, err := options.matchTenants(ctx, cluster, directory.Tenants)
 	if err == nil && options.RestoresTokens {
 		err = cluster.checkTokenOwners(ctx, directory.Tenants)
 	}
@@ -142,19 +143,7 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 		err = r.raiseVersions(ctx, max(current.Generation, saved.Generation))
 	}
 	if err == nil {
-		err = r.replaceReusedTitles(directory.Tenants, targetIDs, saved, current)
-	}
-	if err == nil {
-		var created []*wire.TenantDelta
-		for _, saved := range directory.Tenants {
-			if targetIDs[saved.Id] == 0 {
-				tenant := saved.CloneVT()
-				tenant.Id, tenant.Nonce, tenant.Tokens = 0, getOrigin(saved), nil
-				created = append(created, &wire.TenantDelta{Tenants: []*wire.Tenant{tenant}})
-			}
-		}
-		r.hasCreatedTenant = len(created) > 0
-		err = importDirectories(ctx, cluster, created)
+		err = r.createTenants(ctx, directory.Tenants, saved)
 	}
 	if err != nil {
 		return nil, err
@@ -163,10 +152,44 @@ func (r *restoreRun) restoreCatalog(ctx context.Context, backup *Backup) (map[ui
 	for _, tenant := range directory.Tenants {
 		r.tenantNames[tenant.Id] = tenant.Name
 	}
-	if _, targetIDs, err = options.matchTenants(ctx, cluster, directory.Tenants); err == nil && len(targetIDs) < len(directory.Tenants) {
+	_, targetIDs, err := options.matchTenants(ctx, cluster, directory.Tenants)
+	if err == nil && len(targetIDs) < len(directory.Tenants) {
 		err = fmt.Errorf("%d tenants were deleted during the restore", len(directory.Tenants)-len(targetIDs))
 	}
 	return targetIDs, err
+}
+
+// createTenants creates the selected tenants that the cluster lacks. It starts again if the cluster refuses a title
+// that another tenant has taken since the catalog was read.
+func (r *restoreRun) createTenants(ctx context.Context, selected []*wire.Tenant, saved *admin.Catalog) error {
+	const maxAttemptCount = 5
+	for attempt := 1; ; attempt++ {
+		current, targetIDs, err := r.matchTenants(ctx, r.cluster, selected)
+		if err != nil {
+			return err
+		}
+		namesByTitle, err := r.replaceReusedTitles(selected, targetIDs, saved, current)
+		if err != nil {
+			return err
+		}
+		var created []directoryImport
+		for _, original := range selected {
+			if targetIDs[original.Id] != 0 {
+				continue
+			}
+			tenant := original.CloneVT()
+			tenant.Id, tenant.Nonce, tenant.Tokens = 0, getOrigin(original), nil
+			imported := directoryImport{directory: &wire.TenantDelta{Tenants: []*wire.Tenant{tenant}}}
+			if current.FeatureLevel >= release.FeatureLevel3 {
+				imported.request = admin.ImportDirectoryRequest{RequiresUniqueTitles: true, TitleSharers: namesByTitle[getTitle(tenant)]}
+			}
+			created, r.hasCreatedTenant = append(created, imported), true
+		}
+		err = importDirectories(ctx, r.cluster, created)
+		if attempt == maxAttemptCount || !hasErrorCode(err, "conflict") {
+			return err
+		}
+	}
 }
 
 // raiseVersions outlasts the client's retries, because the cluster first discards the copy of a range move in progress.
@@ -199,28 +222,35 @@ func (r *restoreRun) restoreTokens(ctx context.Context, backup *Backup) error {
 	if err != nil {
 		return err
 	}
-	var tokens []*wire.TenantDelta
+	var tokens []directoryImport
 	for _, saved := range directory.Tenants {
 		if targetID := r.targetIDs[saved.Id]; r.RestoresTokens && targetID != 0 && len(saved.Tokens) > 0 {
-			tokens = append(tokens, &wire.TenantDelta{Tenants: []*wire.Tenant{{Id: targetID, Tokens: saved.Tokens}}})
+			tokens = append(tokens, directoryImport{directory: &wire.TenantDelta{Tenants: []*wire.Tenant{{Id: targetID, Tokens: saved.Tokens}}}})
 		}
 	}
 	if r.RestoresAdminTokens {
-		tokens = append(tokens, &wire.TenantDelta{AdminTokens: directory.AdminTokens})
+		tokens = append(tokens, directoryImport{directory: &wire.TenantDelta{AdminTokens: directory.AdminTokens}})
 	}
 	return importDirectories(ctx, r.cluster, tokens)
 }
 
-func importDirectories(ctx context.Context, cluster Cluster, directories []*wire.TenantDelta) error {
+// directoryImport is a request whose Directory is not yet encoded.
+type directoryImport struct {
+	request   admin.ImportDirectoryRequest
+	directory *wire.TenantDelta
+}
+
+func importDirectories(ctx context.Context, cluster Cluster, directories []directoryImport) error {
 	imports, ctx := errgroup.WithContext(ctx)
 	imports.SetLimit(importConcurrency)
 	for _, imported := range directories {
 		imports.Go(func() error {
-			encoded, err := imported.MarshalVT()
+			encoded, err := imported.directory.MarshalVT()
 			if err != nil {
 				return err
 			}
-			return cluster.Admin.ImportDirectory(ctx, encoded)
+			imported.request.Directory = encoded
+			return cluster.Admin.ImportDirectoryWithOptions(ctx, imported.request)
 		})
 	}
 	return imports.Wait()

@@ -2,29 +2,48 @@ package backup
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// serveDirectory makes directory the cluster's catalog, to which each import appends its tenant.
-func (f *fixture) serveDirectory(directory *wire.TenantDelta) {
+// serveDirectory makes directory the cluster's catalog, to which each import appends its tenant. beforeImport can edit it.
+func (f *fixture) serveDirectory(directory *wire.TenantDelta, beforeImport ...func()) {
 	f.routes.HandleFunc("GET /v1/admin/catalog", func(writer http.ResponseWriter, _ *http.Request) {
 		var encoded []byte
 		f.gateway.edit(func() { encoded, _ = directory.MarshalVT() })
 		writer.Header().Set("X-Certkv", "1")
-		_ = json.NewEncoder(writer).Encode(admin.Catalog{ClusterID: "first", Directory: encoded})
+		_ = json.NewEncoder(writer).Encode(admin.Catalog{ClusterID: "first", FeatureLevel: release.FeatureLevel3, Directory: encoded})
 	})
 	f.routes.HandleFunc("POST /v1/admin/catalog/directory", func(writer http.ResponseWriter, request *http.Request) {
 		var imported admin.ImportDirectoryRequest
 		_ = json.NewDecoder(request.Body).Decode(&imported)
-		f.gateway.edit(func() { _ = directory.UnmarshalVT(imported.Directory) })
+		added := &wire.TenantDelta{}
+		_ = added.UnmarshalVT(imported.Directory)
+		isConflict := func(other *wire.Tenant) bool {
+			return getTitle(other) == getTitle(added.Tenants[0]) && !slices.Contains(imported.TitleSharers, other.Name)
+		}
 		writer.Header().Set("X-Certkv", "1")
-		writer.WriteHeader(http.StatusNoContent)
+		f.gateway.edit(func() {
+			for _, edit := range beforeImport {
+				edit()
+			}
+			if imported.RequiresUniqueTitles && slices.ContainsFunc(directory.Tenants, isConflict) {
+				writer.Header().Set("X-Certkv-Error", "conflict")
+				writer.WriteHeader(http.StatusConflict)
+				_, _ = io.WriteString(writer, `{"error": {"code": "conflict", "message": "the title exists"}}`)
+				return
+			}
+			directory.Tenants = append(directory.Tenants, added.Tenants...)
+			writer.WriteHeader(http.StatusNoContent)
+		})
 	})
 }
 
@@ -75,4 +94,16 @@ func TestReplacedTitleDiffersFromThoseOfOtherRestoredTenants(t *testing.T) {
 		}
 	})
 	require.Equal(t, map[string]string{"shop": "shop (restored 2)", "second": "shop (restored)", "third": "Site"}, titles)
+}
+
+func TestRestoreReplacesATitleThatIsTakenDuringTheRestore(t *testing.T) {
+	f := newRestorableFixture(t)
+	other := &wire.Tenant{Id: 2, Name: "other"}
+	directory := &wire.TenantDelta{Tenants: []*wire.Tenant{{Id: 1, Name: "shop", Title: "Site"}, other}}
+	f.serveDirectory(directory, func() { other.Title = "Site" })
+	f.createBackup(nil)
+	f.gateway.edit(func() { directory.Tenants = directory.Tenants[1:] })
+	_, err := f.repository.Restore(t.Context(), f.cluster, RestoreOptions{Tenant: "shop", Part: 1, PartCount: 1})
+	require.NoError(t, err)
+	f.gateway.edit(func() { require.Equal(t, "shop (restored)", directory.Tenants[1].Title) })
 }

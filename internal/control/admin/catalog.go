@@ -10,6 +10,7 @@ import (
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -27,7 +28,7 @@ func getCatalog(c *call) (int, any, error) {
 	encoded, err := directory.MarshalVT()
 	return http.StatusOK, api.Catalog{
 		ClusterID: c.credentials.Identity.ClusterID.String(), Generation: wire.GetRecoveryGeneration(c.state.Map.Epoch),
-		Settings: describeSettings(c.state.Map.Settings), Directory: encoded,
+		Settings: describeSettings(c.state.Map.Settings), FeatureLevel: c.state.Map.Settings.GetFeatureLevel(), Directory: encoded,
 	}, err
 }
 
@@ -64,8 +65,15 @@ func importDirectory(c *call) (int, any, error) {
 	if err := wire.DecodeKnown(directory, request.Directory); err != nil {
 		return 0, nil, root.Refuse(root.ReasonInvalid, "directory: %v", err)
 	}
+	if len(request.TitleSharers) > 0 && !request.RequiresUniqueTitles {
+		return 0, nil, root.Refuse(root.ReasonInvalid, "title_sharers needs requires_unique_titles")
+	}
+	if request.RequiresUniqueTitles && !c.state.Map.HasFeatureLevel(release.FeatureLevel3) {
+		return 0, nil, root.Refuse(root.ReasonConflict, "feature level is %d, and requires_unique_titles needs level %d; finish the upgrade first",
+			c.state.Map.Settings.GetFeatureLevel(), release.FeatureLevel3)
+	}
 	for _, tenant := range directory.Tenants {
-		tenantID, err := c.importTenant(tenant)
+		tenantID, err := c.importTenant(tenant, &request)
 		if err == nil {
 			err = c.importTokens(tenantID, tenant.Tokens)
 		}
@@ -77,7 +85,7 @@ func importDirectory(c *call) (int, any, error) {
 }
 
 // importTenant creates the tenant unless it has an id. The nonce is kept, so a repeated request finds its tenant.
-func (c *call) importTenant(saved *wire.Tenant) (tenantID uint64, err error) {
+func (c *call) importTenant(saved *wire.Tenant, request *api.ImportDirectoryRequest) (tenantID uint64, err error) {
 	if saved.Id != 0 {
 		return saved.Id, nil
 	}
@@ -87,7 +95,10 @@ func (c *call) importTenant(saved *wire.Tenant) (tenantID uint64, err error) {
 	tenant := saved.CloneVT()
 	tenant.Tokens, tenant.IsOverQuota, tenant.State = nil, false, wire.TenantState_TENANT_STATE_ACTIVE
 	if err = checkCapacityForTenant(c.state.Tenants.GetSize()); err == nil {
-		err = c.propose(&root.Command{Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
+		err = c.propose(&root.Command{
+			RequiresUniqueTitle: request.RequiresUniqueTitles, TitleSharers: request.TitleSharers,
+			Kind: &root.Command_CreateTenant{CreateTenant: tenant},
+		})
 	}
 	if created := c.state.Tenants.FindByName(tenant.Name); created != nil && created.Nonce == tenant.Nonce {
 		return created.Id, c.confirmNameChange(tenant.Name, nil)

@@ -7,14 +7,12 @@
 package root
 
 import (
+	wire "github.com/corvane/certkv/internal/cluster/wire"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	wire "github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const (
@@ -579,6 +577,8 @@ type Command struct {
 	DeadlineMs int64 `protobuf:"varint,45,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// From feature level 2 on, for a command that creates, updates or restores a tenant.
 	RequiresUniqueTitle bool `protobuf:"varint,46,opt,name=requires_unique_title,json=requiresUniqueTitle,proto3" json:"requires_unique_title,omitempty"`
+	// From feature level 3 on, with requires_unique_title: the names of the tenants that may have the same title.
+	TitleSharers []string `protobuf:"bytes,147,rep,name=title_sharers,json=titleSharers,proto3" json:"title_sharers,omitempty"`
 	// From feature level 2 on, for register_node: the fields of certkv.RegisterRequest.
 	ReplacedEpoch  *uint64 `protobuf:"varint,70,opt,name=replaced_epoch,json=replacedEpoch,proto3,oneof" json:"replaced_epoch,omitempty"`
 	DirectoryEpoch uint64  `protobuf:"varint,71,opt,name=directory_epoch,json=directoryEpoch,proto3" json:"directory_epoch,omitempty"`
@@ -672,6 +672,13 @@ func (x *Command) GetRequiresUniqueTitle() bool {
 		return x.RequiresUniqueTitle
 	}
 	return false
+}
+
+func (x *Command) GetTitleSharers() []string {
+	if x != nil {
+		return x.TitleSharers
+	}
+	return nil
 }
 
 func (x *Command) GetReplacedEpoch() uint64 {
@@ -2984,13 +2991,14 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\tbranch_id\x18\n" +
 	" \x01(\x06R\bbranchId\x12#\n" +
 	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12\x17\n" +
-	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xaf\x12\n" +
+	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xd5\x12\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vdeadline_ms\x18- \x01(\x03R\n" +
 	"deadlineMs\x122\n" +
-	"\x15requires_unique_title\x18. \x01(\bR\x13requiresUniqueTitle\x12*\n" +
+	"\x15requires_unique_title\x18. \x01(\bR\x13requiresUniqueTitle\x12$\n" +
+	"\rtitle_sharers\x18\x93\x01 \x03(\tR\ftitleSharers\x12*\n" +
 	"\x0ereplaced_epoch\x18F \x01(\x04H\x01R\rreplacedEpoch\x88\x01\x01\x12'\n" +
 	"\x0fdirectory_epoch\x18G \x01(\x04R\x0edirectoryEpoch\x129\n" +
 	"\n" +

@@ -7,14 +7,12 @@ package root
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-	unsafe "unsafe"
-
+	wirepb "github.com/corvane/certkv/internal/cluster/wire"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	wirepb "github.com/corvane/certkv/internal/cluster/wire"
+	io "io"
+	unsafe "unsafe"
 )
 
 const (
@@ -221,6 +219,11 @@ func (m *Command) CloneVT() *Command {
 	r.DeadlineMs = m.DeadlineMs
 	r.RequiresUniqueTitle = m.RequiresUniqueTitle
 	r.DirectoryEpoch = m.DirectoryEpoch
+	if rhs := m.TitleSharers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TitleSharers = tmpContainer
+	}
 	if rhs := m.ReplacedEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.ReplacedEpoch = &tmpVal
@@ -1608,6 +1611,15 @@ func (this *Command) EqualVT(that *Command) bool {
 	}
 	if this.DirectoryEpoch != that.DirectoryEpoch {
 		return false
+	}
+	if len(this.TitleSharers) != len(that.TitleSharers) {
+		return false
+	}
+	for i, vx := range this.TitleSharers {
+		vy := that.TitleSharers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3940,6 +3952,17 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.TitleSharers) > 0 {
+		for iNdEx := len(m.TitleSharers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TitleSharers[iNdEx])
+			copy(dAtA[i:], m.TitleSharers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TitleSharers[iNdEx])))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if m.DirectoryEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryEpoch))
@@ -6935,6 +6958,12 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.DirectoryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryEpoch))
+	}
+	if len(m.TitleSharers) > 0 {
+		for _, s := range m.TitleSharers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11082,6 +11111,38 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Kind = &Command_SupersedeEpoch{SupersedeEpoch: v}
+		case 147:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TitleSharers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TitleSharers = append(m.TitleSharers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18411,6 +18472,42 @@ func (m *Command) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Kind = &Command_SupersedeEpoch{SupersedeEpoch: v}
+		case 147:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TitleSharers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.TitleSharers = append(m.TitleSharers, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package root
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -26,15 +27,24 @@ func (i *titleIndex) updateTenant(tenant *wire.Tenant) {
 	}
 }
 
-// hasTitle counts the name of a tenant without a title as its title.
-func (t *Tenants) hasTitle(title string) bool {
-	named := t.FindByName(title)
+// hasTitle reports whether an active tenant that is not in exemptNames has title. The name of a tenant without a title
+// counts as its title.
+func (t *Tenants) hasTitle(title string, exemptNames []string) bool {
+	count := 0
+	if named := t.FindByName(title); named != nil && named.Title == "" {
+		count++
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(exemptNames))) {
+		if exempt := t.FindByName(name); exempt != nil && cmp.Or(exempt.Title, exempt.Name) == title {
+			count--
+		}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.titles.counts[title] > 0 || named != nil && named.Title == ""
+	return count+t.titles.counts[title] > 0
 }
 
-// checkTitle refuses a command after which a second active tenant would have some title.
+// checkTitle refuses a command after which a second active tenant would have some title, except for its TitleSharers.
 func (t *transaction) checkTitle(command *Command) error {
 	if !command.RequiresUniqueTitle {
 		return nil
@@ -48,7 +58,7 @@ func (t *transaction) checkTitle(command *Command) error {
 		title = cmp.Or(update.GetTitle(), tenant.GetName())
 		isNew = update.Title != nil && title != previous
 	}
-	if isNew && t.Tenants.hasTitle(title) {
+	if isNew && t.Tenants.hasTitle(title, command.TitleSharers) {
 		return Refuse(ReasonConflict, "a tenant with title %.100q already exists; change its title first", title)
 	}
 	return nil
