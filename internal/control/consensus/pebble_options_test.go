@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -39,4 +40,30 @@ func TestFlushOnAFullDiskIsRetriedAtTheRetryInterval(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, time.Since(start), failureCount*diskRetryInterval)
 	require.False(t, store.isDamaged.Load())
+}
+
+// Overwrites delete as many references as they add. Such a flush must not make the store rewrite the last level.
+func TestFlushesWithManyTombstonesStartNoCompaction(t *testing.T) {
+	t.Parallel()
+	const recordCount, flushCount = 20_000, 4
+	options := makePebbleOptions(vfs.NewMem(), slog.New(slog.DiscardHandler), 32<<20)
+	database, err := pebble.Open("store", options)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, database.Close()) }()
+	makeKey := func(index, version int) []byte { return fmt.Appendf(nil, "%08d/%d", index, version) }
+	for index := range recordCount {
+		require.NoError(t, database.Set(makeKey(index, 0), nil, pebble.NoSync))
+	}
+	require.NoError(t, database.Compact(t.Context(), makeKey(0, 0), makeKey(recordCount, 0), false))
+
+	for version := range flushCount {
+		for index := range recordCount {
+			require.NoError(t, database.Delete(makeKey(index, version), pebble.NoSync))
+			require.NoError(t, database.Set(makeKey(index, version+1), nil, pebble.NoSync))
+		}
+		require.NoError(t, database.Flush())
+	}
+	metrics := database.Metrics()
+	require.Zero(t, metrics.Compact.TombstoneDensityCount)
+	require.EqualValues(t, flushCount, metrics.Levels[0].Sublevels)
 }
