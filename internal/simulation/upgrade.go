@@ -19,7 +19,8 @@ const (
 
 type upgradeState struct{ startsAtLevel2, isFinished bool }
 
-func (w *world) getLastUpgradedNode() *node { return w.listNodes(wire.Role_ROLE_STORAGE)[0] }
+// getLastUpgradedNode returns a node of the first map. The level could rise before any other has registered.
+func (w *world) getLastUpgradedNode() *node { return w.listNodes(wire.Role_ROLE_CONTROL)[0] }
 
 // getMaxFeatureLevel returns what n registers. One node suffices to keep the cluster's level low.
 func (w *world) getMaxFeatureLevel(n *node) uint32 {
