@@ -41,7 +41,9 @@ func (c *fakeCluster) beginOperation(t *testing.T) *Operation {
 
 func setTimeout(operation *Operation, timeout time.Duration) *Operation {
 	deadline := time.Now().Add(timeout)
-	operation.Input, operation.Deadline = fakecluster.FixedArrival(deadline.Add(-limits.AnswerTimeout)), deadline
+	arrivedAt := deadline.Add(-limits.AnswerTimeout)
+	operation.Input = fakecluster.FixedArrival(arrivedAt)
+	operation.SetArrivalTime(arrivedAt)
 	return operation
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/admission"
-	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
@@ -55,7 +54,7 @@ func (r *Request) EnterBacklog(resume eventloop.Work) bool {
 
 func (r *Request) describeWaiter() admission.Request {
 	request := r.Describe()
-	request.Age = limits.AnswerTimeout - time.Until(r.Deadline)
+	request.Age = time.Since(r.ArrivedAt)
 	if output := r.getSharedOutput(); output != nil {
 		request.IsCrowding = output.IsCrowding()
 	}

@@ -64,7 +64,8 @@ func (r *Request) RunConcurrently(timed Stage, count int, run func(worker *Reque
 func (r *Request) beginPart() *Request {
 	part := partPool.Get().(*Request)
 	part.Begin(r.admitter, nil, nil, r.StartedAt)
-	part.grant, part.isAuthenticated, part.Tenant, part.Deadline = r.grant, r.isAuthenticated, r.Tenant, r.Deadline
+	part.grant, part.isAuthenticated, part.Tenant = r.grant, r.isAuthenticated, r.Tenant
+	part.SetArrivalTime(r.ArrivedAt)
 	part.callerDeadline = r.callerDeadline
 	return part
 }

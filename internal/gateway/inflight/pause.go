@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/gateway/apierror"
-	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/platform/bootclock"
 )
 
@@ -34,7 +33,7 @@ func (r *Request) EndIndexCall() error {
 func (r *Request) ConfirmNoPause() error { return r.confirmNoPauseAt(bootclock.Read()) }
 
 func (r *Request) confirmNoPauseAt(local bootclock.Reading) error {
-	pauses, arrivedAt := &r.admitter.Router.Pauses, r.Deadline.Add(-limits.AnswerTimeout)
+	pauses, arrivedAt := &r.admitter.Router.Pauses, r.ArrivedAt
 	if r.StartedAt.Before(arrivedAt) {
 		arrivedAt = r.StartedAt
 	}

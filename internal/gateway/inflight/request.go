@@ -36,7 +36,10 @@ type Request struct {
 	Input Input // nil for a part of a bulk request
 	// StartedAt is when the gateway noticed the request.
 	StartedAt time.Time
-	// Deadline is limits.AnswerTimeout after the arrival of the request's last byte. Every wait ends by then.
+	// ArrivedAt is when the request's last byte arrived. A resumed read and each piece of a download count as arriving
+	// again. Only SetArrivalTime changes it and Deadline.
+	ArrivedAt time.Time
+	// Deadline is limits.AnswerTimeout after ArrivedAt. Every wait ends by then.
 	Deadline time.Time
 	// Tenant is set by Admit.
 	Tenant clustermap.Account
@@ -89,9 +92,15 @@ func (r *Request) ReleaseLeases() {
 // updateDeadline follows the reading of a request's body, which has its own timeout.
 func (r *Request) updateDeadline() {
 	if r.Input != nil && !r.isResumed {
-		deadline := r.Input.GetArrivalTime().Add(limits.AnswerTimeout)
-		r.Deadline, r.hasLateInput = deadline, r.hasLateInput || !deadline.Equal(r.Deadline)
+		arrivedAt := r.Input.GetArrivalTime()
+		r.hasLateInput = r.hasLateInput || !arrivedAt.Equal(r.ArrivedAt)
+		r.SetArrivalTime(arrivedAt)
 	}
+}
+
+// SetArrivalTime starts the gateway's timeout at arrivedAt.
+func (r *Request) SetArrivalTime(arrivedAt time.Time) {
+	r.ArrivedAt, r.Deadline = arrivedAt, arrivedAt.Add(limits.AnswerTimeout)
 }
 
 // ConfirmValidity precedes each step that may have an effect. It refuses a request whose client may have given up,
@@ -112,10 +121,10 @@ func (r *Request) confirmValidityAt(local bootclock.Reading) error {
 }
 
 func (r *Request) checkDeadlines(now time.Time) error {
-	if excess := now.Sub(r.Deadline); excess >= 0 {
+	if !now.Before(r.Deadline) {
 		return apierror.Errorf(apierror.KindUnavailable, "request_expired",
 			"the request did not take effect: it waited up to %s in the gateway; the limit is %s",
-			(limits.AnswerTimeout + excess).Round(time.Millisecond), limits.AnswerTimeout)
+			now.Sub(r.ArrivedAt).Round(time.Millisecond), limits.AnswerTimeout)
 	}
 	if !r.callerDeadline.IsZero() && !now.Before(r.callerDeadline) {
 		return errTimedOut

@@ -27,7 +27,7 @@ func beginRequest(t *testing.T) *Request {
 
 func TestRetryDelaysGrowWithTheRequestsAge(t *testing.T) {
 	request, startedAt := beginRequest(t), time.Now()
-	request.Deadline = startedAt.Add(limits.AnswerTimeout / 2)
+	request.SetArrivalTime(startedAt.Add(-limits.AnswerTimeout / 2))
 	require.True(t, request.waitToRetry(100))
 	require.GreaterOrEqual(t, time.Since(startedAt), MaxRetryDelay)
 }
@@ -44,10 +44,10 @@ func TestAttemptsEndAtTheirCountOrTheDeadline(t *testing.T) {
 		}
 		return count
 	}
-	request.Deadline = time.Now().Add(time.Hour)
+	request.SetArrivalTime(time.Now().Add(time.Hour))
 	require.Equal(t, 3, countAttempts(0))
 	require.Equal(t, 5, countAttempts(3))
-	request.Deadline = time.Now()
+	request.SetArrivalTime(time.Now().Add(-limits.AnswerTimeout))
 	require.Equal(t, 1, countAttempts(0))
 }
 

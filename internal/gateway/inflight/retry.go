@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/routing"
-	"github.com/corvane/certkv/internal/gateway/limits"
 )
 
 const (
@@ -62,7 +61,7 @@ func (r *Request) waitToRetry(backoff int) bool {
 	remaining := time.Until(r.Deadline)
 	delay := min(time.Duration(backoff/2)*2*time.Millisecond, routing.RetryDelay)
 	if delay == routing.RetryDelay {
-		delay = min(max(delay, (limits.AnswerTimeout-remaining)/ageToRetryDelayRatio), MaxRetryDelay)
+		delay = min(max(delay, time.Since(r.ArrivedAt)/ageToRetryDelayRatio), MaxRetryDelay)
 	}
 	if remaining <= delay {
 		return false

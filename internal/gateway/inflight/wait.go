@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/gateway/admission"
-	"github.com/corvane/certkv/internal/gateway/limits"
 )
 
 // finalReadTime is how long before its caller's timeout a wait ends.
@@ -22,7 +21,8 @@ func (r *Request) GetWaitEnd(duration time.Duration) time.Time {
 // Resume follows a wait for a change. The read continues like a new one, with a new deadline.
 func (r *Request) Resume() {
 	r.StartedAt, r.timing, r.isResumed = time.Now(), timing{}, true
-	r.Deadline, r.hasLateInput = r.StartedAt.Add(limits.AnswerTimeout), true
+	r.hasLateInput = true
+	r.SetArrivalTime(r.StartedAt)
 }
 
 // Readmit follows Resume. It checks the token again, and does not count against the rate limit. key is that of Admit.

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/fakecluster"
+	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 )
 
@@ -115,7 +116,7 @@ func TestGetLeavesASharedFetchAtItsOwnDeadline(t *testing.T) {
 	loaded, _ := c.service.loads.join(bodycache.NewKey(c.beginOperation(t).getCacheHash(head), int(head.Size)))
 
 	early := c.beginOperation(t)
-	early.request.Deadline = time.Now().Add(100 * time.Millisecond)
+	early.request.SetArrivalTime(time.Now().Add(100*time.Millisecond - limits.AnswerTimeout))
 	_, err := early.readByHash(head)
 	require.Equal(t, apierror.KindUnavailable, apierror.Classify(err).Kind)
 	early.ReleaseBodies()

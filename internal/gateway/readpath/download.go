@@ -12,7 +12,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/bodycache"
 	"github.com/corvane/certkv/internal/gateway/inflight"
-	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/gateway/storageclient"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
@@ -98,7 +97,7 @@ func (d *Download) Len() int { return d.remaining.Len() }
 func (d *Download) SendTo(output inflight.Output) error {
 	d.isCommitted = true
 	for d.Len() > 0 {
-		data, err := d.peekWithRetries(time.Now().Add(limits.AnswerTimeout))
+		data, err := d.peekWithRetries(time.Now())
 		if err == nil {
 			err = d.writeBytes(output, data)
 		}
@@ -139,10 +138,10 @@ func (d *Download) isRestInWindow() bool {
 }
 
 // peekWithRetries does not read the head again: the response has named its version, hash and size.
-// It extends deadline, because a pause of this process may have used it up.
-func (d *Download) peekWithRetries(deadline time.Time) (data []byte, err error) {
+// It extends the timeout that began at startedAt, because a pause of this process may have used it up.
+func (d *Download) peekWithRetries(startedAt time.Time) (data []byte, err error) {
 	s, request := d.reader.service, d.reader.request
-	request.Deadline = deadline
+	request.SetArrivalTime(startedAt)
 	var extensions deadlineExtensions
 	for rounds := request.StartAttempts(fetchRounds); rounds.Next(); {
 		data, err = d.peekBytes()
@@ -151,7 +150,8 @@ func (d *Download) peekWithRetries(deadline time.Time) (data []byte, err error) 
 		}
 		d.releaseWindow()
 		if extensions.tryExtend(time.Until(request.Deadline)) {
-			request.Deadline, rounds = time.Now().Add(limits.AnswerTimeout), request.StartAttempts(fetchRounds)
+			request.SetArrivalTime(time.Now())
+			rounds = request.StartAttempts(fetchRounds)
 		}
 	}
 	s.metrics.truncatedDownloads.Inc()

@@ -18,7 +18,7 @@ func TestDownloadFetchesAgainAfterAPauseHasUsedUpItsDeadline(t *testing.T) {
 	download.releaseWindow()
 	download.remaining.Start = 2 << 20
 
-	data, err := download.peekWithRetries(time.Now().Add(-time.Second))
+	data, err := download.peekWithRetries(time.Now().Add(-limits.AnswerTimeout - time.Second))
 	require.NoError(t, err)
 	require.NotEmpty(t, data)
 	require.Equal(t, value[2<<20:][:len(data)], data)
@@ -41,7 +41,7 @@ func TestDownloadFetchesAgainAfterASecondPause(t *testing.T) {
 		c.RunLocked(func() { c.SilentNodes = nil })
 	})
 
-	data, err := download.peekWithRetries(time.Now().Add(-time.Second))
+	data, err := download.peekWithRetries(time.Now().Add(-limits.AnswerTimeout - time.Second))
 	require.NoError(t, err)
 	require.NotEmpty(t, data)
 	require.Equal(t, value[2<<20:][:len(data)], data)

@@ -49,6 +49,8 @@ func (c *fakeCluster) beginOperation(t *testing.T) *Reader {
 
 func setTimeout(operation *Reader, timeout time.Duration) *Reader {
 	deadline := time.Now().Add(timeout)
-	operation.request.Input, operation.request.Deadline = fakecluster.FixedArrival(deadline.Add(-limits.AnswerTimeout)), deadline
+	arrivedAt := deadline.Add(-limits.AnswerTimeout)
+	operation.request.Input = fakecluster.FixedArrival(arrivedAt)
+	operation.request.SetArrivalTime(arrivedAt)
 	return operation
 }

@@ -65,7 +65,7 @@ func TestListPagesStayInsideTheMemoryBudget(t *testing.T) {
 		require.NoError(t, holder.request.ReserveMemory(holder.request.GetMaxReservation()))
 	}
 	operation := c.beginOperation(t)
-	operation.request.Deadline = time.Now().Add(fakecluster.FailingTimeout)
+	operation.request.SetArrivalTime(time.Now().Add(fakecluster.FailingTimeout - limits.AnswerTimeout))
 	_, err := operation.List(ListQuery{Limit: limits.MaxListLimit}, nil)
 	require.Equal(t, "overloaded", apierror.Classify(err).Code)
 }

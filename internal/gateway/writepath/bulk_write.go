@@ -103,7 +103,7 @@ func (w *Writer) runWorkers(timed inflight.Stage, count int, run func(worker Wri
 // the writes wait only in the first half of the request's time.
 func (w *Writer) paceBulkWrite(write *BulkWrite) {
 	if scheduler, request := w.service.scheduler, w.request.Describe(); scheduler.IsContended() {
-		request.Deadline = w.request.Deadline.Add(-limits.AnswerTimeout / 2)
+		request.Deadline = w.request.ArrivedAt.Add(limits.AnswerTimeout / 2)
 		_ = scheduler.WaitForShare(request, admission.SizedWork, admission.WriteCost+admission.GetUploadCost(len(write.Value)))
 	}
 }

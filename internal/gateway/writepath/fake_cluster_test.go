@@ -51,7 +51,9 @@ func (c *fakeCluster) beginOperation(t *testing.T) *Writer {
 
 func setTimeout(operation *Writer, timeout time.Duration) *Writer {
 	deadline := time.Now().Add(timeout)
-	operation.request.Input, operation.request.Deadline = fakecluster.FixedArrival(deadline.Add(-limits.AnswerTimeout)), deadline
+	arrivedAt := deadline.Add(-limits.AnswerTimeout)
+	operation.request.Input = fakecluster.FixedArrival(arrivedAt)
+	operation.request.SetArrivalTime(arrivedAt)
 	return operation
 }
 

@@ -95,7 +95,7 @@ func describeRequest(mutation *wire.Mutation) *writeid.Request {
 // checkUploadDuration refuses a write that may be a repeat whose first result has expired during its upload.
 func (w *Writer) checkUploadDuration(valueSize int) error {
 	limit := retentionMargin + limits.GetUploadTimeout(valueSize)
-	if duration := w.request.Deadline.Sub(w.request.StartedAt) - limits.AnswerTimeout; duration > limit {
+	if duration := w.request.ArrivedAt.Sub(w.request.StartedAt); duration > limit {
 		return apierror.Errorf(apierror.KindUnavailable, "upload_timeout",
 			"the request took %s to arrive; with an Idempotency-Key the limit for its size is %s", duration.Round(time.Second), limit.Round(time.Second))
 	}
