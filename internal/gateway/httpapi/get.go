@@ -55,7 +55,7 @@ func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte, 
 		}
 		return tenant.waitForKey(exchange, query, request, get)
 	}
-	return httpio.StartGet(exchange, &request, &get)
+	return httpio.SuspendGet(exchange, &request, &get)
 }
 
 func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {

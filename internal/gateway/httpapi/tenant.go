@@ -97,6 +97,7 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 	if exchange.IsPost() && hasKey(path) {
 		err = cmp.Or(checkPostIsCopy(exchange), err)
 	}
+	// Admission precedes the input's errors, so that invalid requests count against the tenant's rate limit too.
 	if err := cmp.Or(httpio.StartAdmission(exchange, operation, grant.Tenant, key), err, keyErr); err != nil {
 		return err
 	}

@@ -18,13 +18,13 @@ type Get struct {
 	ConfirmationEnd time.Time
 	// IfMatchText and RangeText are for error messages.
 	IfMatchText, RangeText string
-	// Operation is set by StartGet.
+	// Operation is set by SuspendGet.
 	Operation *gateway.Operation
 }
 
 // holder is the httpserver.Holder of a request in either API, and the httpserver.Continuation of a get.
 //
-// A get runs StartGet in its handler, StartWait once that has returned, RunTask once it is admitted, and FinishRequest
+// A get runs SuspendGet in its handler, StartWait once that has returned, RunTask once it is admitted, and FinishRequest
 // once the index has answered. Between these steps it has no task.
 type holder struct {
 	get     Get
@@ -44,8 +44,8 @@ func BeginOperation(exchange *httpserver.Exchange, core *gateway.Gateway) *gatew
 	return &h.Operation
 }
 
-// StartGet follows StartAdmission. It suspends the exchange until the index has answered, unless it returns an error.
-func StartGet(exchange *httpserver.Exchange, request *readpath.GetRequest, get *Get) error {
+// SuspendGet follows StartAdmission. It suspends the exchange until the index has answered, unless it returns an error.
+func SuspendGet(exchange *httpserver.Exchange, request *readpath.GetRequest, get *Get) error {
 	h := exchange.GetHolder().(*holder)
 	if err := h.Reader.PrepareGet(request); err != nil {
 		return err
@@ -67,7 +67,7 @@ func (h *holder) StartWait(resume eventloop.Work) {
 func (h *holder) RunTask(task *eventloop.Task) {
 	h.Task = task
 	if h.refusal = h.FinishAdmission(); h.refusal == nil {
-		h.Reader.StartGet(h.resume)
+		h.Reader.StartLookup(h.resume)
 	} else {
 		task.GetLoop().Start(h.resume)
 	}

@@ -22,10 +22,10 @@ func (r *Reader) PrepareGet(get *GetRequest) error {
 	return r.prepareLookup(get.Key)
 }
 
-// StartGet sends the lookup. It does not wait: a waiting get has no task, because thousands of stacks would not fit the
-// CPU's cache. So the caller gives up the request. resume is started once, possibly before StartGet returns.
+// StartLookup sends the lookup. It does not wait: a waiting get has no task, because thousands of stacks would not fit the
+// CPU's cache. So the caller gives up the request. resume is started once, possibly before StartLookup returns.
 // It sets the request's Task, and calls FinishGet.
-func (r *Reader) StartGet(resume eventloop.Work) {
+func (r *Reader) StartLookup(resume eventloop.Work) {
 	r.findCachedValue()
 	r.service.index.StartLookup(&r.lookup, r.request.Deadline, resume)
 }
@@ -95,7 +95,7 @@ func (r *Reader) GetAndWait(get GetRequest) GetResult {
 		return GetResult{Err: err}
 	}
 	var answered eventloop.Event
-	r.StartGet(eventloop.WorkFunc(func(*eventloop.Task) { answered.Set() }))
+	r.StartLookup(eventloop.WorkFunc(func(*eventloop.Task) { answered.Set() }))
 	answered.Wait(r.request.Task)
 	return r.FinishGet()
 }

@@ -31,7 +31,7 @@ func (r *request) getValue() error {
 	if err != nil {
 		return err
 	}
-	return httpio.StartGet(r.Exchange, &readpath.GetRequest{Key: key}, &httpio.Get{Respond: respondToGet})
+	return httpio.SuspendGet(r.Exchange, &readpath.GetRequest{Key: key}, &httpio.Get{Respond: respondToGet})
 }
 
 func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
