@@ -22,8 +22,8 @@ func (r *Reader) PrepareGet(get *GetRequest) error {
 	return r.prepareLookup(get.Key)
 }
 
-// StartLookup sends the lookup. It does not wait: a waiting get has no task, because thousands of stacks would not fit the
-// CPU's cache. So the caller gives up the request. resume is started once, possibly before StartLookup returns.
+// StartLookup follows PrepareGet. It does not wait: a waiting get has no task, because thousands of stacks would not fit
+// the CPU's cache. So the caller gives up the request. resume is started once, possibly before StartLookup returns.
 // It sets the request's Task, and calls FinishGet.
 func (r *Reader) StartLookup(resume eventloop.Work) {
 	r.findCachedValue()
