@@ -57,6 +57,7 @@ func newBenchCommand() *cobra.Command {
 	set.BoolVar(&options.UsesAffinity, "affinity", false, "send each tenant's requests to the gateways that it prefers, as the clients do")
 	set.IntVar(&options.VerifyKeyCount, "verify-keys", 100_000, "limit on the written keys that are read back at the end")
 	set.StringVar(&options.StatePath, "state", "", "file that keeps the data set between runs; if it exists, the preload is skipped")
+	set.StringVar(&options.TokensPath, "tokens", "", "file with one token per tenant of a workload with derived_values, whose keys the cluster already has")
 	set.BoolVar(&flags.isPreloadOnly, "preload-only", false, "preload, write the --state file, and exit")
 	set.StringVar(&flags.shard, "shard", "0/1", "the part INDEX/COUNT of the workload that this process runs")
 	set.StringVar(&flags.startAt, "start-at", "", "common start of all shards, in RFC 3339 or Unix seconds")

@@ -2,9 +2,12 @@ package bench
 
 import (
 	"fmt"
+	"iter"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/corvane/certkv/internal/cluster/affinity"
@@ -14,8 +17,11 @@ import (
 type dataset struct {
 	pattern string
 	tenants []tenant
-	keys    []preloadedKey
+	// keys is nil with derived values.
+	keys     []preloadedKey
+	keyCount int
 	// popularity selects an index of keys. Its marginal distribution over tenants is the tenants' Zipf distribution.
+	// With derived values, it selects an index of tenants.
 	popularity aliasTable
 	// trafficShare is the shard's fraction of the workload's requests.
 	trafficShare float64
@@ -27,8 +33,11 @@ type tenant struct {
 	token         string
 	nameSeed      uint64
 	firstKeyIndex int
-	keys          []preloadedKey
-	preference    affinity.Preference
+	keyCount      int
+	// Either keys or derived is nil.
+	keys       []preloadedKey
+	derived    *derivedTenant
+	preference affinity.Preference
 }
 
 // preloadedKey also holds the new keys that sort between it and the next preloaded key.
@@ -54,28 +63,36 @@ func newDataset(workload *Workload, shard Shard) *dataset {
 	shares := computeZipfShares(workload.TenantCount, workload.TenantZipf)
 	keyCounts := distributeKeys(shares, workload.KeyCount)
 	numbers := selectShardTenants(shares, shard)
-	keyCount := 0
-	for _, number := range numbers {
-		keyCount += keyCounts[number]
-	}
-	data := &dataset{pattern: workload.KeyPattern, tenants: make([]tenant, len(numbers)), keys: make([]preloadedKey, keyCount)}
-	weights := make([]float64, keyCount)
-	first := 0
+	data := &dataset{pattern: workload.KeyPattern, tenants: make([]tenant, len(numbers))}
 	for tenantIndex, number := range numbers {
-		end := first + keyCounts[number]
 		nameSeed := mixBits(mixBits(workload.Seed) + uint64(number))
-		data.tenants[tenantIndex] = tenant{number: number, nameSeed: nameSeed, firstKeyIndex: first, keys: data.keys[first:end]}
-		// The shuffle scatters popular keys over the tenant's key range.
-		keyShares := computeZipfShares(end-first, workload.KeyZipf)
-		for rank, offset := range rand.New(rand.NewPCG(nameSeed, 0)).Perm(end - first) {
-			weights[first+offset] = shares[number] * keyShares[rank]
-			data.keys[first+offset].tenantIndex = int32(tenantIndex)
-		}
+		data.tenants[tenantIndex] = tenant{number: number, nameSeed: nameSeed, firstKeyIndex: data.keyCount, keyCount: keyCounts[number]}
+		data.keyCount += keyCounts[number]
 		data.trafficShare += shares[number]
-		first = end
 	}
-	data.popularity = newAliasTable(weights)
+	if workload.HasDerivedValues {
+		data.popularity = newAliasTable(data.deriveKeys(workload, shares, keyCounts))
+	} else {
+		data.popularity = newAliasTable(data.allocateKeys(workload, shares))
+	}
 	return data
+}
+
+// allocateKeys returns the weight of each key.
+func (d *dataset) allocateKeys(workload *Workload, shares []float64) []float64 {
+	d.keys = make([]preloadedKey, d.keyCount)
+	weights := make([]float64, d.keyCount)
+	for tenantIndex := range d.tenants {
+		owner := &d.tenants[tenantIndex]
+		owner.keys = d.keys[owner.firstKeyIndex:][:owner.keyCount]
+		// The shuffle scatters popular keys over the tenant's key range.
+		keyShares := computeZipfShares(owner.keyCount, workload.KeyZipf)
+		for rank, offset := range rand.New(rand.NewPCG(owner.nameSeed, 0)).Perm(owner.keyCount) {
+			weights[owner.firstKeyIndex+offset] = shares[owner.number] * keyShares[rank]
+			owner.keys[offset].tenantIndex = int32(tenantIndex)
+		}
+	}
+	return weights
 }
 
 // distributeKeys gives each tenant one key, and the remaining keys in proportion to shares.
@@ -107,18 +124,28 @@ func selectShardTenants(shares []float64, shard Shard) []int {
 }
 
 func (d *dataset) getPreloadedKey(keyIndex int) keyReference {
-	owner := &d.tenants[d.keys[keyIndex].tenantIndex]
+	var owner *tenant
+	if d.keys != nil {
+		owner = &d.tenants[d.keys[keyIndex].tenantIndex]
+	} else {
+		owner = &d.tenants[sort.Search(len(d.tenants), func(i int) bool { return d.tenants[i].firstKeyIndex > keyIndex })-1]
+	}
 	return keyReference{tenant: owner, index: keyIndex - owner.firstKeyIndex}
 }
 
 func (d *dataset) drawPopularKey(random *rand.Rand) keyReference {
-	return d.getPreloadedKey(d.popularity.sample(random.Uint64()))
+	index := d.popularity.sample(random.Uint64())
+	if d.keys != nil {
+		return d.getPreloadedKey(index)
+	}
+	owner := &d.tenants[index]
+	return keyReference{tenant: owner, index: permuteIndex(owner.derived.ranks.sample(random), owner.keyCount)}
 }
 
 // drawUniformKey draws a tenant by popularity, and one of its preloaded keys uniformly.
 func (d *dataset) drawUniformKey(random *rand.Rand) keyReference {
 	key := d.drawPopularKey(random)
-	key.index = random.IntN(len(key.tenant.keys))
+	key.index = random.IntN(key.tenant.keyCount)
 	return key
 }
 
@@ -132,9 +159,9 @@ func (d *dataset) drawMissingKey(random *rand.Rand) keyReference {
 func (d *dataset) insertKey(random *rand.Rand) keyReference {
 	key := d.drawUniformKey(random)
 	if d.pattern == patternSequential {
-		key.index = len(key.tenant.keys) - 1
+		key.index = key.tenant.keyCount - 1
 	}
-	predecessor := &key.tenant.keys[key.index]
+	predecessor := key.tenant.rememberKey(key.index)
 	predecessor.insertedMutex.Lock()
 	defer predecessor.insertedMutex.Unlock()
 	predecessor.inserted = append(predecessor.inserted, &keyHistory{})
@@ -142,9 +169,60 @@ func (d *dataset) insertKey(random *rand.Rand) keyReference {
 	return key
 }
 
-// getHistory returns nil for a key that was never inserted.
+// findKey returns nil for a derived key that is not remembered.
+func (t *tenant) findKey(index int) *preloadedKey {
+	if t.derived != nil {
+		return t.derived.findKey(index)
+	}
+	return &t.keys[index]
+}
+
+// rememberKey must precede every write of the key.
+func (t *tenant) rememberKey(index int) *preloadedKey {
+	if t.derived != nil {
+		return t.derived.rememberKey(index)
+	}
+	return &t.keys[index]
+}
+
+// listRememberedKeys yields the keys that have a history in memory, in name order. No request may be in flight.
+func (t *tenant) listRememberedKeys() iter.Seq2[keyReference, *keyHistory] {
+	return func(yield func(keyReference, *keyHistory) bool) {
+		yieldKeys := func(index int) bool {
+			for key := (keyReference{tenant: t, index: index}); key.findHistory() != nil; key = key.getSuccessor() {
+				if !yield(key, key.findHistory()) {
+					return false
+				}
+			}
+			return true
+		}
+		if t.derived != nil {
+			slices.Values(slices.Sorted(maps.Keys(t.derived.remembered)))(yieldKeys)
+		}
+		for index := range t.keys {
+			if !yieldKeys(index) {
+				return
+			}
+		}
+	}
+}
+
+// getHistory returns nil for a key that was never inserted. For a derived key that was never written, it returns a
+// temporary history, which can check only an answer that arrived before the call.
 func (k keyReference) getHistory() *keyHistory {
-	predecessor := &k.tenant.keys[k.index]
+	history := k.findHistory()
+	if history == nil && k.ordinal == 0 {
+		return &k.tenant.derived.buildKey(k.index).history
+	}
+	return history
+}
+
+// findHistory returns nil unless the key has a history in memory.
+func (k keyReference) findHistory() *keyHistory {
+	predecessor := k.tenant.findKey(k.index)
+	if predecessor == nil {
+		return nil
+	}
 	if k.ordinal == 0 {
 		return &predecessor.history
 	}
@@ -158,7 +236,7 @@ func (k keyReference) getHistory() *keyHistory {
 
 // seekKey returns the first key at or after k in name order, or a nil history at the end of the tenant's keys.
 func (k keyReference) seekKey() (keyReference, *keyHistory) {
-	for ; k.index < len(k.tenant.keys); k.index, k.ordinal = k.index+1, 0 {
+	for ; k.index < k.tenant.keyCount; k.index, k.ordinal = k.index+1, 0 {
 		if history := k.getHistory(); history != nil {
 			return k, history
 		}
@@ -175,7 +253,7 @@ func (k keyReference) getSuccessor() keyReference {
 // appendName appends the key's name, which needs no percent-encoding.
 func (d *dataset) appendName(buffer []byte, key keyReference) []byte {
 	noise := mixBits(key.tenant.nameSeed + uint64(key.index))
-	stride := math.MaxUint64 / uint64(len(key.tenant.keys))
+	stride := math.MaxUint64 / uint64(key.tenant.keyCount)
 	position := uint64(key.index)*stride + noise%stride
 	switch d.pattern {
 	case patternSequential:

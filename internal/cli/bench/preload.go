@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"strings"
 )
 
 // preloadDataset creates the tenants and puts every preloaded key.
@@ -20,14 +22,32 @@ func (s *session) preloadDataset(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The stride is a prime above maxKeyCount. It permutes the keys, so that they do not arrive in name order.
-	const stride = 2654435761
-	keyCount := len(s.data.keys)
+	keyCount := s.data.keyCount
 	return s.runClosedLoop(ctx, "preload keys", keyCount, func(w *worker, index int) error {
-		key := s.data.getPreloadedKey(int(int64(index) * stride % int64(keyCount)))
+		key := s.data.getPreloadedKey(permuteIndex(index, keyCount)) // Keys must not arrive in name order.
+		if derived := key.tenant.derived; derived != nil {
+			defer derived.forgetPreloadedKey(key.index)
+			return w.putKey(key, derived.getValue(key.index), 0).err
+		}
 		w.seedRandom(key.tenant.nameSeed + uint64(key.index))
 		return w.putKey(key, s.values.drawUniqueValue(w.random), 0).err
 	})
+}
+
+// loadTokens replaces the preload of a cluster that already has the derived keys.
+func (s *session) loadTokens(ctx context.Context) error {
+	content, err := os.ReadFile(s.options.TokensPath)
+	if err != nil {
+		return fmt.Errorf("read tokens: %w", err)
+	}
+	tokens := strings.Fields(strings.TrimPrefix(string(content), "\ufeff"))
+	if len(tokens) != s.workload.TenantCount {
+		return fmt.Errorf("%s has %d tokens; expected tenant_count=%d", s.options.TokensPath, len(tokens), s.workload.TenantCount)
+	}
+	for i := range s.data.tenants {
+		s.data.tenants[i].token = tokens[s.data.tenants[i].number]
+	}
+	return s.checkCluster(ctx)
 }
 
 // createTenant uses a new name in each attempt: the token of an attempt with an unknown outcome cannot be recovered.

@@ -62,7 +62,9 @@ type Options struct {
 	// StartAt, if set, is when the first warmup starts. Later measurements follow at fixed offsets.
 	StartAt time.Time
 	// StatePath, if set, names a file that carries the data set from one run to the next.
-	StatePath          string
+	StatePath string
+	// TokensPath, if set, names a file with the token of each tenant, whose derived keys the cluster already has.
+	TokensPath         string
 	Progress           io.Writer
 	ProgressIsTerminal bool
 
@@ -82,6 +84,9 @@ func (o *Options) validate() error {
 	)
 	for _, rate := range o.Rates {
 		err = errors.Join(err, checkRange("rate", rate, 1, maxRate))
+	}
+	if o.TokensPath != "" && !o.Workload.HasDerivedValues {
+		err = errors.Join(err, errors.New("tokens requires a workload with derived_values"))
 	}
 	if o.FindMaxRate && (o.Shard.Count > 1 || !o.StartAt.IsZero() || len(o.Rates) != 1) {
 		err = errors.Join(err, errors.New("find-max-rate takes one start rate, and neither shards nor a start time; give shards a list of rates"))
@@ -118,6 +123,9 @@ func (s *session) prepareDataset(ctx context.Context) error {
 	isLoaded, err := s.loadState(ctx)
 	if err != nil || isLoaded {
 		return err
+	}
+	if s.options.TokensPath != "" {
+		return s.loadTokens(ctx)
 	}
 	return s.preloadDataset(ctx)
 }
@@ -169,7 +177,7 @@ func (s *session) verifyWrites(ctx context.Context, since int64) (int, error) {
 	var keys []keyReference
 	writtenCount := 0
 	for i := range s.data.tenants {
-		for key, history := (keyReference{tenant: &s.data.tenants[i]}).seekKey(); history != nil; key, history = key.getSuccessor().seekKey() {
+		for key, history := range s.data.tenants[i].listRememberedKeys() {
 			if !history.hasWriteSince(since) {
 				continue
 			}

@@ -3,6 +3,7 @@ package bench
 import (
 	"math"
 	"math/bits"
+	"math/rand/v2"
 )
 
 // aliasTable samples a discrete distribution in constant time with one memory access (Vose's method).
@@ -65,6 +66,52 @@ func computeZipfShares(count int, exponent float64) []float64 {
 		shares[rank] /= total
 	}
 	return shares
+}
+
+// zipfSampler draws ranks from the distribution of computeZipfShares in constant memory, by rejection-inversion.
+// The sampler of math/rand needs an exponent above 1.
+type zipfSampler struct {
+	count, exponent  float64
+	minArea, maxArea float64
+}
+
+func newZipfSampler(count int, exponent float64) zipfSampler {
+	z := zipfSampler{count: float64(count), exponent: exponent}
+	z.minArea, z.maxArea = z.computeArea(1.5)-1, z.computeArea(z.count+0.5)
+	return z
+}
+
+// computeArea integrates t^-exponent from 1 to x.
+func (z zipfSampler) computeArea(x float64) float64 {
+	if z.exponent == 1 {
+		return math.Log(x)
+	}
+	return math.Expm1((1-z.exponent)*math.Log(x)) / (1 - z.exponent)
+}
+
+func (z zipfSampler) invertArea(area float64) float64 {
+	if z.exponent == 1 {
+		return math.Exp(area)
+	}
+	return math.Exp(math.Log1p((1-z.exponent)*area) / (1 - z.exponent))
+}
+
+// sample returns a rank from 0. The area around each rank is at least its weight, and the excess is rejected.
+func (z zipfSampler) sample(random *rand.Rand) int {
+	for {
+		area := z.minArea + random.Float64()*(z.maxArea-z.minArea)
+		rank := min(max(math.Round(z.invertArea(area)), 1), z.count)
+		if area >= z.computeArea(rank+0.5)-math.Pow(rank, -z.exponent) {
+			return int(rank) - 1
+		}
+	}
+}
+
+// permuteIndex is a bijection on the integers below count that scatters consecutive ones.
+func permuteIndex(index, count int) int {
+	const primeStride = 11400714819323198549
+	high, low := bits.Mul64(uint64(index), primeStride)
+	return int(bits.Rem64(high, low, uint64(count)))
 }
 
 // mixBits is the SplitMix64 output function, a bijection on 64-bit integers.

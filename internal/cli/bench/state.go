@@ -41,8 +41,12 @@ type savedKey struct {
 // The others may change between runs that share a state file.
 func (s *session) describeDataset() string {
 	w := s.workload
-	return fmt.Sprintf("seed=%d tenant_count=%d tenant_zipf=%g key_count=%d key_pattern=%s value_sizes=%v shard=%s",
+	description := fmt.Sprintf("seed=%d tenant_count=%d tenant_zipf=%g key_count=%d key_pattern=%s value_sizes=%v shard=%s",
 		w.Seed, w.TenantCount, w.TenantZipf, w.KeyCount, w.KeyPattern, w.ValueSizes, s.options.Shard)
+	if w.HasDerivedValues {
+		return description + " derived_values=true"
+	}
+	return description
 }
 
 // saveState replaces the state file atomically. No request may be in flight.
@@ -70,7 +74,7 @@ func (s *session) encodeState(output io.Writer) error {
 	err := encoder.Encode(stateHeader{FormatVersion: stateFormatVersion, Dataset: s.describeDataset(), ScheduleCount: s.scheduleCount})
 	for i := 0; i < len(s.data.tenants) && err == nil; i++ {
 		saved := savedTenant{Token: s.data.tenants[i].token}
-		for key, h := (keyReference{tenant: &s.data.tenants[i]}).seekKey(); h != nil; key, h = key.getSuccessor().seekKey() {
+		for key, h := range s.data.tenants[i].listRememberedKeys() {
 			saved.Keys = append(saved.Keys, savedKey{
 				Index: key.index, Ordinal: key.ordinal, Writes: h.writes[h.supersededCount:],
 				LastSequence: h.lastSequence, HighestVersion: h.highestVersion, FirstPresentAt: h.firstPresentAt,
@@ -147,10 +151,10 @@ func (s *session) decodeState(input io.Reader) error {
 func (s *session) restoreTenant(restored *tenant, saved *savedTenant) error {
 	restored.token = saved.Token
 	for _, key := range saved.Keys {
-		if err := checkRange("key index", key.Index, 0, len(restored.keys)-1); err != nil {
+		if err := checkRange("key index", key.Index, 0, restored.keyCount-1); err != nil {
 			return err
 		}
-		predecessor := &restored.keys[key.Index]
+		predecessor := restored.rememberKey(key.Index)
 		h := &predecessor.history
 		if key.Ordinal > 0 {
 			h = &keyHistory{}

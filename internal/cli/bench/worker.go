@@ -129,15 +129,15 @@ func (w *worker) getKey(key keyReference) outcome {
 	if result.err != nil {
 		return result
 	}
-	history := key.getHistory()
 	var versionFloor uint64
-	if history != nil {
+	if history := key.findHistory(); history != nil {
 		versionFloor = history.getVersionFloor()
 	}
 	w.connection.endHeader(key.tenant.token, -1)
 	answer, isFound, isIntact, err := w.receiveValue()
 	result.during.end, result.err = w.clock.getTime(), err
 	result.class, result.byteCount = classifyBySize(classGetSmall, classGetLarge, answer.value.Size), answer.value.Size
+	history := key.getHistory()
 	switch {
 	case err != nil:
 		return result
@@ -189,6 +189,7 @@ func (w *worker) putKey(key keyReference, content value, ttlSeconds int32) outco
 	}
 	w.connection.endHeader(key.tenant.token, int(content.Size))
 	w.connection.request = content.appendStamp(w.connection.request)
+	key.tenant.rememberKey(key.index)
 	history := key.getHistory()
 	sequence, versionFloor := history.beginWrite(write{Value: content, TTLSeconds: ttlSeconds, StartedAt: result.during.start}, w.horizon.Load())
 	body := w.exchangeRequest(&result, w.values.getTail(content), http.StatusOK)
@@ -210,6 +211,7 @@ func (w *worker) deleteKey(key keyReference) outcome {
 		return result
 	}
 	w.connection.endHeader(key.tenant.token, -1)
+	key.tenant.rememberKey(key.index)
 	history := key.getHistory()
 	sequence, _ := history.beginWrite(write{IsDelete: true, StartedAt: result.during.start}, w.horizon.Load())
 	w.exchangeRequest(&result, nil, http.StatusNoContent)

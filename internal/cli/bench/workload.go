@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
@@ -13,10 +14,11 @@ import (
 )
 
 const (
-	maxValueBytes = body.MaxSize
-	maxListLimit  = 1000
-	maxKeyCount   = 1 << 30
-	maxTTLSeconds = 1 << 30
+	maxValueBytes      = body.MaxSize
+	maxListLimit       = 1000
+	maxKeyCount        = 1 << 30
+	maxDerivedKeyCount = min(1<<40, math.MaxInt)
+	maxTTLSeconds      = 1 << 30
 )
 
 // operation is one kind of request in a workload's mix.
@@ -50,6 +52,7 @@ type Workload struct {
 	KeyCount          int                `json:"key_count"`
 	KeyZipf           float64            `json:"key_zipf"`
 	KeyPattern        string             `json:"key_pattern"`
+	HasDerivedValues  bool               `json:"derived_values,omitempty"`
 	Mix               map[string]float64 `json:"mix"`
 	ValueSizes        []SizeBucket       `json:"value_sizes"`
 	DuplicateFraction float64            `json:"duplicate_fraction"`
@@ -93,9 +96,13 @@ func LoadWorkload(path string) (*Workload, error) {
 }
 
 func (w *Workload) validate() error {
+	keyLimit := maxKeyCount
+	if w.HasDerivedValues {
+		keyLimit = maxDerivedKeyCount
+	}
 	return errors.Join(
 		checkRange("tenant_count", w.TenantCount, 1, maxKeyCount),
-		checkRange("key_count", w.KeyCount, w.TenantCount, maxKeyCount),
+		checkRange("key_count", w.KeyCount, w.TenantCount, keyLimit),
 		checkRange("tenant_zipf", w.TenantZipf, 0, 10),
 		checkRange("key_zipf", w.KeyZipf, 0, 10),
 		checkChoice("key_pattern", w.KeyPattern, patternFlat, patternPath, patternSequential),
