@@ -1,14 +1,16 @@
 #!/usr/bin/env bash
-# Starts, stops or restarts the nodes that create-cluster.sh assigned to HOST. Run it on that host.
+# Starts, stops, restarts or signals the nodes that create-cluster.sh assigned to HOST. Run it on that host.
 #
-# Usage: control-host.sh init|start|stop|restart CLUSTER_DIRECTORY HOST DATA_DIRECTORY LOG_DIRECTORY
+# Usage: control-host.sh init|start|stop|restart|kill|pause|resume CLUSTER_DIRECTORY HOST DATA_DIRECTORY LOG_DIRECTORY [NODE...]
 #
 # Run init once, before the first start. restart handles one node at a time, and waits until it listens again.
+# NODE restricts the action to those nodes. LISTEN_HOST replaces 0.0.0.0, so that several hosts can share a machine.
 # CERTKV names the binary. CONTROL_FLAGS, STORAGE_FLAGS and GATEWAY_FLAGS are appended to the role's command line.
 set -euo pipefail
 
 action=${1:?missing action} cluster_directory=${2:?missing CLUSTER_DIRECTORY} host=${3:?missing HOST}
 data_directory=${4:?missing DATA_DIRECTORY} log_directory=${5:?missing LOG_DIRECTORY}
+shift 5
 certkv=${CERTKV:-certkv}
 listen_timeout_seconds=60
 
@@ -38,28 +40,37 @@ start_node() {
 	read -ra flags <<<"${!flags_variable:-}"
 	[[ $role == gateway ]] || flags+=(--data-dir "$data_directory/$name")
 	"$certkv" "$role" --credentials "$cluster_directory/credentials/$name.json" \
-		--listen "0.0.0.0:$port" --advertise "$host:$port" "${flags[@]}" </dev/null >>"$log_directory/$name.log" 2>&1 &
+		--listen "${LISTEN_HOST:-0.0.0.0}:$port" --advertise "$host:$port" "${flags[@]}" </dev/null >>"$log_directory/$name.log" 2>&1 &
 	echo $! >"$log_directory/$name.pid"
 }
 
-stop_node() {
+signal_node() {
 	is_running || return 0
-	kill "$(cat "$log_directory/$name.pid")"
+	kill -s "$1" "$(cat "$log_directory/$name.pid")"
+}
+
+stop_node() {
+	signal_node TERM
 	while is_running; do sleep 0.02; done
 }
+
+kill_node() { signal_node KILL; }
+pause_node() { signal_node STOP; }
+resume_node() { signal_node CONT; }
 
 restart_node() {
 	stop_node
 	start_node
 	local deadline=$((SECONDS + listen_timeout_seconds))
-	until (: <>"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do
+	until (: <>"/dev/tcp/${LISTEN_HOST:-127.0.0.1}/$port") 2>/dev/null; do
 		((SECONDS < deadline)) || { echo "$name does not listen on port $port after $listen_timeout_seconds s" >&2; return 1; }
 		sleep 0.02
 	done
 }
 
-[[ $action =~ ^(init|start|stop|restart)$ ]] || { echo "action is '$action', expected init, start, stop or restart" >&2; exit 2; }
+actions='init|start|stop|restart|kill|pause|resume'
+[[ $action =~ ^($actions)$ ]] || { echo "action is '$action', expected $actions" >&2; exit 2; }
 for node in "${nodes[@]}"; do
 	read -r name role _ _ port <<<"$node"
-	"${action}_node"
+	if (($# == 0)) || [[ " $* " == *" $name "* ]]; then "${action}_node"; fi
 done

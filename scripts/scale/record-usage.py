@@ -44,9 +44,9 @@ def read_host_cpu():
 def read_kernel_worker_cpu():
     """Kernel workers run the storage nodes' asynchronous syncs."""
     ticks = 0
-    for path in pathlib.Path("/proc").glob("[0-9]*/stat"):
+    for path in pathlib.Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            name, _, fields = path.read_text().rpartition(")")
+            name, _, fields = (path / "stat").read_text().rpartition(")")
             if "(kworker/" in name:
                 ticks += sum(map(int, fields.split()[11:13]))
     return {"kernel_worker_cpu_seconds": ticks / TICKS_PER_SECOND}
