@@ -98,7 +98,10 @@ func New() (*Loop, error) {
 	if err := l.poller.open(); err != nil {
 		return nil, err
 	}
-	l.watchdog.timer = time.AfterFunc(watchdogInterval, l.checkRunners)
+	if err := l.watchdog.open(l.checkRunners); err != nil {
+		l.poller.close()
+		return nil, err
+	}
 	l.startRunner()
 	return l, nil
 }
@@ -111,6 +114,7 @@ func (l *Loop) Close() {
 	l.mutex.Unlock()
 	if l.runners.Wait(); !l.isStepped {
 		l.poller.close()
+		l.closeWatchdog()
 	}
 	l.idleTasks.close()
 }
@@ -320,4 +324,5 @@ func (l *Loop) endRunner(taken *chunk) {
 	}
 	taken.count, l.watchdog.isPollOverdue = 0, false
 	l.watchdog.removeChunk(taken)
+	l.watchdog.recordTurnEnd(GetInstant())
 }

@@ -100,11 +100,17 @@ func (p *poller) interrupt() {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.interrupter), uintptr(unsafe.Pointer(&increment)), 8)
 }
 
-//nolint:gosec // The kernel takes the address of setting.
 func (p *poller) setTimer(dueAt time.Time) {
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(dueAt)), 1))}
-	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	setTimerDescriptor(p.timer, max(time.Until(dueAt), time.Nanosecond))
 	p.timerDueAt = dueAt
+}
+
+// setTimerDescriptor makes a timerfd expire once after delay. A delay of 0 stops it.
+//
+//nolint:gosec // The kernel takes the address of setting.
+func setTimerDescriptor(descriptor int, delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
 func setEvents(epoll, operation, descriptor int, events uint32) error {

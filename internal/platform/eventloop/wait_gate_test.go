@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,11 +9,10 @@ import (
 
 // startLoopWithoutWatchdog returns a loop that a blocked job stops for good, unless a gate replaces its runner.
 func startLoopWithoutWatchdog(t *testing.T) *Loop {
-	loop := startLoop(t)
-	loop.mutex.Lock()
-	defer loop.mutex.Unlock()
-	loop.watchdog.timer.Stop()
-	loop.watchdog.timer = nil
+	loop := &Loop{maxRunnerCount: runtime.GOMAXPROCS(0)}
+	require.NoError(t, loop.poller.open())
+	loop.startRunner()
+	t.Cleanup(loop.Close)
 	return loop
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 const watchdogTestTimeout = 20 * time.Second
@@ -60,4 +61,55 @@ func TestEndlessBacklogDoesNotStopPolls(t *testing.T) {
 	})
 	require.Eventually(t, hasFired.Load, watchdogTestTimeout, time.Millisecond)
 	require.Eventually(t, func() bool { return !loop.IsBacklogged() }, watchdogTestTimeout, time.Millisecond)
+}
+
+func TestSpinningJobOfAnIdleLoopIsReplaced(t *testing.T) {
+	loop, finished := startLoop(t), make(chan bool, 1)
+	var hasNextJobRun atomic.Bool
+	loop.NewTimer(func() {
+		loop.Post(func() { hasNextJobRun.Store(true) })
+		for deadline := time.Now().Add(watchdogTestTimeout); !hasNextJobRun.Load() && time.Now().Before(deadline); {
+			continue
+		}
+		finished <- hasNextJobRun.Load()
+	}).Set(time.Now().Add(4 * watchdogInterval))
+	require.True(t, <-finished)
+}
+
+func TestWatchdogTimerStopsWithTheLastJob(t *testing.T) {
+	loop, finished := startLoop(t), make(chan struct{})
+	loop.Post(func() { close(finished) })
+	<-finished
+	var setting unix.ItimerSpec
+	var err error
+	require.Eventually(t, func() bool {
+		loop.mutex.Lock()
+		defer loop.mutex.Unlock()
+		err = unix.TimerfdGettime(loop.watchdog.timer, &setting)
+		return loop.runnerCount == 0
+	}, watchdogTestTimeout, time.Millisecond)
+	require.NoError(t, err)
+	require.Zero(t, setting.Value)
+}
+
+func TestWatchdogTimerStaysSetOnlyBetweenFrequentTurns(t *testing.T) {
+	var w watchdog
+	require.NoError(t, w.open(func() bool { return false }))
+	t.Cleanup(func() {
+		setTimerDescriptor(w.timer, time.Nanosecond)
+		w.reader.Wait()
+		require.NoError(t, unix.Close(w.timer))
+	})
+	now := Instant(0)
+	for _, step := range []struct {
+		gap           time.Duration
+		isExpectedSet bool
+	}{{10 * time.Millisecond, false}, {time.Millisecond, true}, {10 * time.Millisecond, false}} {
+		for range 100 {
+			now += Instant(step.gap)
+			w.setTimer()
+			w.recordTurnEnd(now)
+		}
+		require.Equal(t, step.isExpectedSet, w.isSet, "turns every %s", step.gap)
+	}
 }
