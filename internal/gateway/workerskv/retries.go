@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/inflight"
 	"github.com/corvane/certkv/internal/gateway/writepath"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
 // maxRetryDelay exceeds the SDKs' longest delay of 8 s.
@@ -24,11 +25,12 @@ type callTable struct {
 	slots [1 << 16]callSlot
 }
 
+// callSlot has no pointers, as a time.Time has, because every process would scan the table in each garbage collection.
 type callSlot struct {
 	hash  uint64
 	count int
 	// The last of the attempts started at startedAt, and its answer is forgotten at expiresAt.
-	startedAt, expiresAt time.Time
+	startedAt, expiresAt eventloop.Instant
 }
 
 // attemptClock is the part of an attempt's request that a callTable uses.
@@ -38,7 +40,8 @@ type attemptClock interface {
 
 // hasCall forgets a call at a pause of the machine, during which the monotonic clock stands still.
 func (s *callSlot) hasCall(hash uint64, clock attemptClock) bool {
-	return s.hash == hash && time.Now().Before(s.expiresAt) && !clock.HasPausedSince(s.startedAt)
+	return s.hash == hash && eventloop.GetInstant() < s.expiresAt &&
+		!clock.HasPausedSince(eventloop.ConvertInstant(s.startedAt))
 }
 
 func (t *callTable) addCall(hash uint64, startedAt time.Time, clock attemptClock) {
@@ -48,7 +51,7 @@ func (t *callTable) addCall(hash uint64, startedAt time.Time, clock attemptClock
 	if !slot.hasCall(hash, clock) {
 		slot.count = 0
 	}
-	*slot = callSlot{hash, slot.count + 1, startedAt, time.Now().Add(maxRetryDelay)}
+	*slot = callSlot{hash, slot.count + 1, eventloop.ConvertTime(startedAt), eventloop.GetInstant() + int64(maxRetryDelay)}
 }
 
 func (t *callTable) takeCall(hash uint64, clock attemptClock) bool {
