@@ -68,7 +68,7 @@ These come from a search for `time.Since`, `time.Until`, `Sub`, `After`, `Before
 | control | elapsed time | deadlines and stored results last longer together, as without a leader | unchanged |
 | | the accepted clock, and samples of voters and gateways | expired keys are served | an outage |
 | | deadline of an admin attempt | an abandoned change applies, if the paused node still leads | boot clock; a pause of the whole root group remains |
-| | age of the answers to a revocation's survey | an answer of a process that has restarted is used | boot clock; a pause of the root leader's virtual machine during the survey remains |
+| | age of the answers to a revocation's survey | an answer of a process that has restarted is used | boot clock, and a repeated survey |
 | | confirmation of an incarnation | a replaced process stops later; rejoining keeps it from voting | unchanged |
 | | Raft's ticks, waits for witnesses and tenants, failure detection, repair and purge delays, moves' timeouts | each wait is longer; no lease exists | unchanged |
 | storage | download holds, retries, scrub and compaction intervals, watchdogs | copies stay longer; pins use epochs | unchanged |
@@ -77,5 +77,11 @@ These come from a search for `time.Since`, `time.Until`, `Sub`, `After`, `Before
 | | retention of an unknown call's retry token | kept longer, which is the safe side | unchanged |
 | command line | `status --wait`'s age of reports | stricter | unchanged |
 | | timeouts, checkpoint intervals, progress | cost time | unchanged |
+
+The survey needs an instant at which a majority's processes all had the revocation. It now repeats until it has counted no new process, so the start of its last round is such an instant, without a clock.
+That costs each revocation at least one more round trip. `TestResponseOfAProcessThatHasRestartedAcknowledgesNothing` fails without it.
+
+For a pause of the whole root group, a call from the leader to the gateway before each proposal was considered, and not built: the pause can begin while its reply waits in the leader's socket.
+The same holds for the last message of any protocol, so the known issues list the case as outside certkv's reach.
 
 [docs/design/clocks.md](../docs/design/clocks.md#limits) has what remains of the mechanism's own cases.

@@ -16,21 +16,37 @@ import (
 // WaitForTenants returns once a majority of the stable voters of every index group of current has version of the tenant
 // directory, or when ctx ends. Responses after maxWait do not count. It returns the groups that lack that majority.
 // current must be from after the revocation.
+//
+// A restarted node asks the others for the directory, so the counted processes must all have had it at one instant.
+// No clock shows that across a pause of this machine, so the survey repeats until each of them has answered twice.
 func (r *Router) WaitForTenants(ctx context.Context, current *clustermap.Map, version uint64, maxWait time.Duration) (pendingGroupIDs []uint32) {
 	request := &wire.WatchTenantsRequest{KnownVersion: version - 1, WaitMs: uint32(maxWait.Milliseconds())}
 	hasVersion := func(response *wire.WatchTenantsResponse) bool { return response.Delta.GetVersion() >= version }
-	hasRejoined := func(group *wire.Group, response *wire.WatchTenantsResponse) bool {
-		return slices.Contains(response.RejoinedGroupIds, group.Id)
+	type process struct {
+		nodeID        uint32
+		incarnationID uint64
 	}
-	pendingGroupIDs, start := current.ListIndexGroups(), bootclock.Read()
-	for pending := range r.surveyTenants(ctx, current, request, hasVersion, hasRejoined) {
-		// After a pause of this process, a queued response may be from a node that has restarted since.
-		if bootclock.GetElapsed(start) > maxWait {
-			break
+	counted, start := map[process]bool{}, bootclock.Read()
+	isCounted := func(group *wire.Group, response *wire.WatchTenantsResponse) bool {
+		hasRejoined := slices.Contains(response.RejoinedGroupIds, group.Id)
+		if sender := response.Incarnations.GetSender(); hasRejoined {
+			counted[process{sender.GetNodeId(), sender.GetId()}] = true
 		}
-		pendingGroupIDs = slices.Clone(pending)
+		return hasRejoined
 	}
-	return pendingGroupIDs
+	for {
+		previousCount := len(counted)
+		pendingGroupIDs = current.ListIndexGroups()
+		for pending := range r.surveyTenants(ctx, current, request, hasVersion, isCounted) {
+			if bootclock.GetElapsed(start) > maxWait {
+				break
+			}
+			pendingGroupIDs = slices.Clone(pending)
+		}
+		if len(pendingGroupIDs) > 0 || len(counted) == previousCount {
+			return pendingGroupIDs
+		}
+	}
 }
 
 // ConfirmTenants passes the responses of the index groups' voters to apply, which adds them to tenants and is called

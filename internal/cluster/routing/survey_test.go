@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +70,22 @@ func TestResponsesAfterMaxWaitAcknowledgeNothing(t *testing.T) {
 	voters := []uint64{1, 2, 3}
 	router := startSurveyedGroup(t, &wire.Group{Voters: voters}, map[uint32][]uint64{1: voters, 2: voters, 3: voters})
 	require.Equal(t, []uint32{surveyedGroupID}, router.WaitForTenants(newTestContext(t), router.Maps.Get(), surveyedVersion, time.Nanosecond))
+}
+
+// A pause of the caller's virtual machine can separate two responses by any time, which none of its clocks shows.
+func TestResponseOfAProcessThatHasRestartedAcknowledgesNothing(t *testing.T) {
+	voters := []uint64{1, 2, 3}
+	var responseCount atomic.Uint64
+	restartFirstNode := func(nodeID uint32, response *wire.WatchTenantsResponse) {
+		response.Incarnations = &wire.Greeting{Sender: &wire.Incarnation{NodeId: nodeID}}
+		if nodeID == 1 {
+			response.Incarnations.Sender.Id = responseCount.Add(1)
+		}
+	}
+	router := startSurveyedGroup(t, &wire.Group{Voters: voters}, map[uint32][]uint64{1: voters, 2: voters}, restartFirstNode)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Equal(t, []uint32{surveyedGroupID}, router.WaitForTenants(ctx, router.Maps.Get(), surveyedVersion, testTimeout))
 }
 
 func requireSurveyResults(t *testing.T, router *Router, isAcknowledgementExpected, isConfirmationExpected bool) {
