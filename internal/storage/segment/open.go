@@ -106,6 +106,9 @@ func (s *Store) loadDirectory() error {
 	if s.options.FS == vfs.Default { // An injected file system gets its calls in a reproducible order.
 		s.preloadFooters(names)
 	}
+	if err := s.markImitatedFooter(names); err != nil {
+		return err
+	}
 	var scratch []entry
 	for _, name := range names {
 		if fileID, valid := parseSegmentName(name); valid {

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -28,6 +29,41 @@ func (s *Store) clearUnsealed(fileID uint32) {
 func (s *Store) mayBeUnsealed(fileID uint32) bool {
 	_, err := s.options.FS.Stat(s.getPath(formatUnsealedName(fileID)))
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// markImitatedFooter marks the newest segment if it ends with a record instead of a footer. Release 77eb4b2 wrote no
+// unsealed files, and cannot have been the last to open a directory with chosen prefixes. loadSegment handles read errors.
+func (s *Store) markImitatedFooter(sortedNames []string) error {
+	var fileID uint32
+	for _, name := range sortedNames {
+		if parsedID, isSegment := parseSegmentName(name); isSegment {
+			fileID = parsedID
+		}
+	}
+	if s.hasPrefixes || fileID == 0 || s.mayBeUnsealed(fileID) || !s.endsWithRecord(fileID) {
+		return nil
+	}
+	if err := s.markUnsealed(fileID); err != nil {
+		return fmt.Errorf("file %s: %w", formatUnsealedName(fileID), err)
+	}
+	return s.syncDirectory()
+}
+
+// endsWithRecord reports whether an intact record overlaps the bytes that a footer's trailer would occupy.
+func (s *Store) endsWithRecord(fileID uint32) bool {
+	info, err := s.options.FS.Stat(s.getPath(formatSegmentName(fileID)))
+	if err != nil {
+		return false
+	}
+	newest := &segmentWriter{identity: s.identity.withFileID(fileID), fileBytes: info.Size()}
+	content, _, err := s.readWholeSegment(newest)
+	if err != nil {
+		return false
+	}
+	for _, stored := range newest.identity.scanRecords(content) {
+		newest.footer.addEntry(stored)
+	}
+	return newest.footer.recordsEnd > max(0, newest.fileBytes-footerTrailerSize)
 }
 
 // isOrphanedUnsealedName reports whether name marks a segment that is absent from sortedNames.

@@ -22,6 +22,16 @@ func requireUnsealedCount(t *testing.T, options Options, expectedCount int) {
 
 func TestRecoveryIgnoresAValueThatEqualsTheFooterOfItsSegment(t *testing.T) {
 	t.Parallel()
+	checkRecoveryAfterImitatedFooter(t, true)
+}
+
+// Release 77eb4b2 wrote no unsealed files.
+func TestRecoveryIgnoresAnImitatedFooterWithoutAnUnsealedFile(t *testing.T) {
+	t.Parallel()
+	checkRecoveryAfterImitatedFooter(t, false)
+}
+
+func checkRecoveryAfterImitatedFooter(t *testing.T, hasUnsealedFile bool) {
 	memory := vfs.NewCrashableMem()
 	options := makeOptions(memory)
 	options.SegmentBytes, options.LargeBodyBytes = 0, 0
@@ -38,6 +48,9 @@ func TestRecoveryIgnoresAValueThatEqualsTheFooterOfItsSegment(t *testing.T) {
 	requireNoError(t, store.Put([]Body{last}))
 
 	options.FS = memory.CrashClone(vfs.CrashCloneCfg{})
+	if !hasUnsealedFile {
+		requireNoError(t, options.FS.Remove(store.getPath(formatUnsealedName(store.active.identity.fileID))))
+	}
 	for range 2 { // The second start reads the footer that the first one wrote.
 		recovered := openStore(t, options)
 		requireBodies(t, recovered, []Body{earlier, last})
