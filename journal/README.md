@@ -153,6 +153,7 @@ Each file records one design decision: the problem, every option with its number
 
 ## The Go runtime
 
+- [collector-tail](collector-tail.md): garbage collection and the p99 of gets
 - [runtime-tuning](runtime-tuning.md): runtime settings and pacing
 - [heap-prefaulting](heap-prefaulting.md): the first touch of the heap
 - [memory-growth](memory-growth.md): growth of memory with uptime

@@ -62,6 +62,7 @@ Together, on e2160466 with only these commits added:
 
 Put p99 ranged from 38 to over 400 ms with either build, probably by other users of the disk. **The p99 of gets did not fall.** A log of every batch of lookups above 5 ms, over 18 s at 40,000/s, had nearly all
 of them inside one garbage collection of the gateway, with all three leaders late at once. The control nodes' collections and commits caused almost none, so their settings stayed.
+On reserved cores that did not recur ([collector-tail.md](collector-tail.md)).
 
 ### Reading on the loop without waiting for a disk
 

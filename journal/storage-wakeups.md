@@ -27,8 +27,24 @@ A standby thread could take over the loop after a millisecond, by a timerfd. Tha
 
 With chosen placement and fewer witness calls, 1 KiB puts at 2,000/s cost the storage nodes 77 and 74 µs and 1.9 wakeups, against 312 and 334 µs and 7.8 to 9.3 in 33871786. Most of that is from those two.
 
-**Left.** The event loop's watchdog fires 50 ms after each event of a quiet process. Without it, those 40 nodes idled at 19 ms and 392 wakeups, and a lone get took 1.2 fewer.
-Stopping a Go timer does not avoid its wakeup, and a timerfd would not find a job that spins while the monitor thread sleeps.
+## The event loop's watchdog
+
+Its Go timer fired 50 ms after each event of a quiet process. Without it, those 40 nodes idled at 19 ms and 392 wakeups, and a lone get took 1.2 fewer.
+Stopping a Go timer does not avoid its wakeup, and a timerfd in the runtime's poller would not find a job that spins while the monitor thread sleeps.
+So a thread of its own blocks in a read of a timerfd, which the last runner stops. That costs each process one thread.
+
+Both builds ran at once on a busy machine, with 12 storage nodes and gets of 16 KB. Figures are per second for all storage nodes, in three slots.
+
+| load | wakeups before | after | CPU ms before | after |
+|---|---|---|---|---|
+| idle | 295, 407, 273 | 211, 189, 199 | 8.1, 10.8, 7.4 | 7.0, 7.6, 7.6 |
+| 300 gets/s | 901, 836, 883 | 493, 467, 489 | 34.1, 31.4, 33.8 | 27.4, 25.6, 27.7 |
+| 3,000 gets/s | 3,217, 3,252, 3,218 | 2,410, 2,565, 2,381 | 148, 157, 168 | 139, 150, 155 |
+
+Under load the control nodes had 8 to 16% fewer wakeups, and about the same CPU time. A first version stopped the timer after every turn, and the gateway took 1.00, 1.02 and 1.03 times the CPU time at 3,000/s.
+A loop with frequent turns now postpones the timer every 25 ms instead: 1.02, 0.98 and 1.01.
+
+A job that spins after an idle period is replaced after 100 to 120 ms, against 100 ms. With `GOMAXPROCS=1` neither build replaced it within 20 s in a process without other Go timers, because the monitor thread sleeps until the next one.
 
 ## A full node
 

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -64,6 +65,8 @@ func TestEndlessBacklogDoesNotStopPolls(t *testing.T) {
 }
 
 func TestSpinningJobOfAnIdleLoopIsReplaced(t *testing.T) {
+	// With one processor, the runtime preempts the job only after a Go timer has woken its monitor thread.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	loop, finished := startLoop(t), make(chan bool, 1)
 	var hasNextJobRun atomic.Bool
 	loop.NewTimer(func() {
