@@ -62,6 +62,7 @@ Each file records one design decision: the problem, every option with its number
 ## The index
 
 - [large-index](large-index.md): an index larger than memory
+- [offline-fill](offline-fill.md): billions of keys without puts, and values that follow from keys
 - [compact-references](compact-references.md): references without keys, and repair by fingerprints
 - [index-format](index-format.md): compact heads, their migration, table options, and the plan for references
 - [index-head-cache](index-head-cache.md): the leader's head cache

@@ -10,7 +10,7 @@ import sys
 import time
 import urllib.request
 
-DEFAULT_PATTERN = r"certkv_\w*(repair|_passes|listed_references|group_commits|uploaded|sent_bodies|lookups|write_entries|body_cache|leader_values|retries|_seconds_(sum|count))"
+DEFAULT_PATTERN = r"certkv_\w*(repair|background_share|scrubs|snapshots|_passes|listed_references|group_commits|uploaded|sent_bodies|lookups|write_entries|body_cache|leader_values|retries|_seconds_(sum|count))"
 
 
 def fetch_metrics(url, token, pattern):
