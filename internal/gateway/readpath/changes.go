@@ -31,7 +31,7 @@ type ChangeFeed struct {
 
 // OpenChangeFeed takes an empty cursor for the current position.
 func (r *Reader) OpenChangeFeed(prefix, cursor []byte) (*ChangeFeed, error) {
-	if err := cmp.Or(r.request.Authorize(inflight.ActionList, prefix), limits.ValidateKeyText("prefix", prefix), r.service.checkChangesLevel()); err != nil {
+	if err := cmp.Or(r.request.Authorize(inflight.ActionList, prefix), limits.ValidateKeyText("prefix", prefix), r.checkChangesLevel()); err != nil {
 		return nil, err
 	}
 	indexKey := wire.AppendIndexKey(nil, r.request.Tenant.ID, prefix)
@@ -53,8 +53,15 @@ func (r *Reader) OpenChangeFeed(prefix, cursor []byte) (*ChangeFeed, error) {
 	return feed, nil
 }
 
-func (s *Service) checkChangesLevel() error {
-	if current := s.Maps.Get(); !current.HasFeatureLevel(release.FeatureLevel3) {
+// checkChangesLevel waits for the first map of a gateway that has just started, because clients do not repeat a 409.
+func (r *Reader) checkChangesLevel() error {
+	current := r.service.Maps.Get()
+	for attempts := r.request.StartAttempts(inflight.UntilDeadline); current.Epoch == 0; current = r.service.Maps.Get() {
+		if !attempts.Next() {
+			return apierror.Unavailablef("the gateway has not yet received the cluster map")
+		}
+	}
+	if !current.HasFeatureLevel(release.FeatureLevel3) {
 		return apierror.Errorf(apierror.KindConflict, "feature_level_too_low",
 			"changes and waits need feature level %d; the cluster has %d until its upgrade ends", release.FeatureLevel3, current.Settings.GetFeatureLevel())
 	}
