@@ -11,15 +11,21 @@ import (
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
-const uptimeTimeout = 2 * time.Second
+const (
+	uptimeTimeout      = 2 * time.Second
+	uptimePollInterval = 250 * time.Millisecond
+)
 
 // SampleUptimesContinually gives Pauses a sample of each replica of the root group, with which it can compare the
 // reply that precedes an admin change. Unlike a group's elapsed time, an uptime also advances without a leader.
+// It samples more often while calls fail, so that it knows a restarted process before that serves a request.
 func (r *Router) SampleUptimesContinually(ctx context.Context) {
+	var sampledAt time.Time
 	for interval := RetryDelay; pace.Sleep(ctx, interval); {
-		if r.Maps.Get().Epoch != 0 {
+		isDue := r.hasCallFailed.Swap(false) || time.Since(sampledAt) >= clocks.ReportInterval
+		if isDue && r.Maps.Get().Epoch != 0 {
 			r.SampleUptimes()
-			interval = clocks.ReportInterval
+			sampledAt, interval = time.Now(), uptimePollInterval
 		}
 	}
 }
