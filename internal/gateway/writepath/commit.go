@@ -57,13 +57,18 @@ func (p *pendingWrite) refuse(refusal error) {
 	p.Mutations, p.ResultQuery = nil, &wire.ResultQuery{Key: p.mutation.Key}
 }
 
+// hasIdempotencyKey follows identifyWrite. A computed fingerprint is never 0.
+func (p *pendingWrite) hasIdempotencyKey() bool { return p.Identity.Fingerprint != 0 }
+
+// canOnlyReadResult reports whether the attempt's deadline lets no group apply the write.
+func (p *pendingWrite) canOnlyReadResult() bool { return p.Deadline.GroupId == noGroupID }
+
 // recordAttempt decides whether the write may have applied. err is that of the attempt's call to the index.
 func (p *pendingWrite) recordAttempt(err error, isCanceled bool) {
 	switch {
 	case err != nil:
 		isUnanswered := rpc.Classify(err).Code == rpc.CodeUnknown
-		couldOnlyReadResult := p.Deadline.GroupId == noGroupID
-		p.mayHaveApplied = p.mayHaveApplied || isUnanswered && !couldOnlyReadResult
+		p.mayHaveApplied = p.mayHaveApplied || isUnanswered && !p.canOnlyReadResult()
 	case isCanceled, p.Result.Status == wire.WriteStatus_WRITE_STATUS_STALE_ROUTES:
 		p.mayHaveApplied = false // The group has no result, and refuses every attempt with the fixed deadline.
 	}
@@ -73,7 +78,7 @@ func (p *pendingWrite) recordAttempt(err error, isCanceled bool) {
 func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err error) {
 	request := w.request
 	if pending.refusal != nil {
-		if pending.Identity.Fingerprint == 0 { // Without an Idempotency-Key, no result is stored for it.
+		if !pending.hasIdempotencyKey() { // No result is stored for it.
 			return nil, pending.refusal
 		}
 		if err := request.ConfirmValidity(); err != nil { // Only one call may end after the deadline.
@@ -122,7 +127,7 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		return nil
 	}
 
-	if pending.certification.Upload != nil && pending.Receipts == nil && pending.Deadline.GroupId != noGroupID {
+	if pending.certification.Upload != nil && pending.Receipts == nil && !pending.canOnlyReadResult() {
 		pending.Receipts, err = s.storage.Certify(request.Task, &pending.certification, request.Deadline)
 		request.EndStage(inflight.StageStore)
 		if err != nil {
@@ -154,7 +159,7 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 // one.
 func (w *Writer) cancelUnansweredAttempts(pending *pendingWrite) (isCanceled bool) {
 	groupID := pending.Deadline.GroupId
-	if groupID == pending.GroupID || groupID == noGroupID || w.request.ConfirmValidity() != nil {
+	if groupID == pending.GroupID || pending.canOnlyReadResult() || w.request.ConfirmValidity() != nil {
 		return false
 	}
 	cancellation := &indexclient.Commit{GroupID: groupID}

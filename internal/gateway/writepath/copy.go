@@ -43,7 +43,7 @@ func (w *Writer) Copy(key []byte, source CopySource, attributes Attributes, opti
 	if err := w.prepareWrite(pending, inflight.ActionWrite, key, &attributes, options); err != nil {
 		return nil, err
 	}
-	pending.Identity.IsCopy = pending.Identity.Fingerprint != 0
+	pending.Identity.IsCopy = pending.hasIdempotencyKey()
 
 	head, refusal := w.findSource(source)
 	if refusal == nil {
