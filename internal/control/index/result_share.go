@@ -1,8 +1,6 @@
 package index
 
 import (
-	"slices"
-
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -15,27 +13,37 @@ const (
 	resultShareRatio = 4
 )
 
-// refuseExcessWrites removes from pending the writes of the tenants that hold their share of the result table.
-func (c *committer) refuseExcessWrites(pending *pendingCommit) {
+// removeExcessWrites removes from pending the writes of the tenants that hold their share of the result table.
+// It returns their former indexes in ascending order.
+func (c *committer) removeExcessWrites(pending *pendingCommit) (refusedIndexes []int) {
 	current := c.group.machine.GetSummary()
 	maxTenantCount := resultShareRatio * (c.maxResultCount - current.ResultCount)
 	if current.ResultCount < maxTenantCount {
-		return
+		return nil
 	}
-	refusal := state.Outcome{Status: wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS}
-	commands, done := pending.commands, pending.done
-	var admittedIndexes []int
-	pending.commands = nil
-	for index, command := range commands {
+	var admitted []*pendingCommand
+	for index, command := range pending.commands {
 		if current.CountTenantResults(store.GetTenantID(command.GetFirstKey())) < maxTenantCount {
-			pending.commands, admittedIndexes = append(pending.commands, command), append(admittedIndexes, index)
+			admitted = append(admitted, command)
+		} else {
+			refusedIndexes = append(refusedIndexes, index)
 		}
 	}
-	pending.done = func(admitted commitResult, err error) {
-		outcomes := slices.Repeat([]state.Outcome{refusal}, len(commands))
-		for index, outcome := range admitted.outcomes {
-			outcomes[admittedIndexes[index]] = outcome
-		}
-		done(commitResult{outcomes, admitted.position}, err)
+	pending.commands = admitted
+	return refusedIndexes
+}
+
+// insertRefusals returns the outcomes of all writes of a request. It does not change admitted, whose array the other
+// requests of its entry share.
+func insertRefusals(admitted []state.Outcome, refusedIndexes []int) []state.Outcome {
+	if len(refusedIndexes) == 0 {
+		return admitted
 	}
+	outcomes := make([]state.Outcome, 0, len(admitted)+len(refusedIndexes))
+	for _, index := range refusedIndexes {
+		count := index - len(outcomes)
+		outcomes, admitted = append(outcomes, admitted[:count]...), admitted[count:]
+		outcomes = append(outcomes, state.Outcome{Status: wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS})
+	}
+	return append(outcomes, admitted...)
 }
