@@ -45,3 +45,27 @@ The first version kept each request's coroutine, and woke all watchers of a chan
 | suspended like a get, and resumed 512 at a time with tenants in turn | 283 MiB | all correct within 0.8 s; another tenant's gets took up to 70 ms |
 
 I had expected admission to absorb such a burst. It is built to refuse one.
+
+## 100,000 watchers
+
+`BenchmarkWatchers` has 2,000 streams with 50 watchers each, on 10,000 keys and 10,000 prefixes of 1,000 tenants. Every slot has 5,000 gets/s and 200 puts/s, and in the last each put notifies 5 watchers.
+The cluster and the load generator shared 6 cores of a busy machine. The data was on tmpfs, because other processes had stalled the disk and with it the leaders. [The figures](../docs/edge.md#figures) are from slots of 70 s.
+
+| slots | stolen | collections per slot | get p99 to the slot without watchers: waiting; notified | to a second gateway at the same time: waiting; notified |
+|---|---|---|---|---|
+| 10 s, on disk, 3 rounds without a waiting slot | under 1% | not counted | -; 1.17, 1.21, 1.42 | |
+| 10 s, on disk, 3 rounds | under 1% | 0 | 0.68 to 2.01; 0.74 to 1.72 | |
+| 10 s, 3 rounds | 0 to 6% | 0 | 0.21 to 0.99; 0.27 to 1.03 | 1.06 to 1.09; 1.06 to 1.10 |
+| 70 s, 2 rounds | 3 to 6% | 1 to 3 | 1.30, 0.87; 1.29, 1.20 | 1.09, 1.10; 1.33, 1.31 |
+
+A ratio between slots mostly showed the machine's noise, so I added the second gateway. That ratio is 1.04 to 1.11 without any watcher, since the first gateway also takes the puts, and it hides the cost to the control nodes.
+Short slots then seemed to meet the target, but they followed the forced collection that measures the memory, and had none of their own. In long slots, notifications raised the collections from 1 to 2 or 3,
+and each marks about 340 MB of watchers. That is the likely cause of the miss; I did not confirm it with a profile. Fewer allocations per notification, or fewer pointers per watcher, would be the next step.
+
+The gateway used 0.19 cores alone, 0.24 with waiting watchers and 0.35 with notifications: about 110 µs for each, which includes the next wait. A watcher's median delay of 5 ms fits the poll every 8 ms.
+Its 3.2 to 3.4 KiB are within the 4 KiB that the limit assumes, but the collector's headroom comes on top.
+
+## Checking the feed
+
+The fault tests record every page, and `changes-complete` expects each successful write by the first complete page that was requested after it. It cannot expect an expiry, whose removal has no bound.
+Moves of all tenants expire the cursors about once a second, so the edge scenarios move only half of the tenants. The check found [one bug](bugs/changes-before-first-map.md), and no omission.
