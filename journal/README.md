@@ -173,6 +173,7 @@ Each file records one design decision: the problem, every option with its number
 - [load-generator](load-generator.md): the load generator
 - [measurements](measurements.md): raw measurements on one machine
 - [cost-of-fixes](cost-of-fixes.md): what the fixes after 77eb4b2 cost
+- [full-size-scores](full-size-scores.md): scores with all keys against 33871786, one group against three, and the index's compactions
 - [disk-run](disk-run.md): 30 minutes from disk
 - [scale](scale.md): running at 600 nodes; its data and charts are in [scale/](scale)
 - [scale-0.1.0](scale-0.1.0.md): the scale of release 0.1.0
