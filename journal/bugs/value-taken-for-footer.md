@@ -20,7 +20,8 @@ Rejected by reasoning, and not built:
 **Other cases.** A frame of the write-ahead log is tagged with a random salt. A backup pack's table precedes its bodies, and its length is in the object's name. So is a large body's size.
 The scan of a segment looks inside a value only if that value's record is damaged, and names what it finds by its hash.
 
-**Segments of 77eb4b2.** They have no such file, and their directory has the same format version as that of 33871786. So until the first chosen prefix raises that version, each start scans the newest segment, and marks it if a record reaches into its last bytes.
+**Segments of 77eb4b2.** They have no such file, and their directory has the same format version as that of 33871786. So until the first chosen prefix raises that version, each start scans the newest segment, and marks it if its footer lacks an intact record.
+The first version marked it if a record reached into its last bytes. An independent test showed that this missed a value cut short at its imitated footer, and needed a new file on a full disk.
 That reads up to 64 MiB, which was not timed. `TestRecoveryIgnoresAnImitatedFooterWithoutAnUnsealedFile` fails without it.
 
 **Remaining.** An older segment whose footer 77eb4b2 failed to write is not scanned, because finding it means reading the whole disk. A sealed segment that a disk fault truncates exactly at the end of such a value loses its copies on that node, as if the file had been removed; the node's reconciliation restores them.

@@ -19,7 +19,7 @@ func (s *Store) preloadFooters(names []string) {
 		workers.Go(func() {
 			var entries []entry
 			for index := takenCount.Add(1) - 1; index < int64(len(names)); index = takenCount.Add(1) - 1 {
-				entries = s.preloadFooter(names[index], entries[:0])
+				entries, _ = s.preloadFooter(names[index], entries[:0])
 				countsByWorker[workerIndex].addEntries(entries)
 			}
 		})
@@ -29,20 +29,20 @@ func (s *Store) preloadFooters(names []string) {
 }
 
 // preloadFooter returns no entry unless name is a segment with an intact footer. scratch is empty.
-func (s *Store) preloadFooter(name string, scratch []entry) []entry {
+func (s *Store) preloadFooter(name string, scratch []entry) (_ []entry, hasFooter bool) {
 	fileID, isSegment := parseSegmentName(name)
 	if !isSegment {
-		return scratch
+		return scratch, false
 	}
 	file, err := s.openForRead(name, false)
 	if err != nil {
-		return scratch
+		return scratch, false
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return scratch
+		return scratch, false
 	}
-	entries, _ := s.readFooter(&segmentWriter{identity: s.identity.withFileID(fileID), buffered: file, fileBytes: info.Size()}, scratch)
-	return entries
+	entries, err := s.readFooter(&segmentWriter{identity: s.identity.withFileID(fileID), buffered: file, fileBytes: info.Size()}, scratch)
+	return entries, err == nil
 }

@@ -31,7 +31,7 @@ func (s *Store) mayBeUnsealed(fileID uint32) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// markImitatedFooter marks the newest segment if it ends with a record instead of a footer. Release 77eb4b2 wrote no
+// markImitatedFooter marks the newest segment if its footer is a part of a value. Release 77eb4b2 wrote no
 // unsealed files, and cannot have been the last to open a directory with chosen prefixes. loadSegment handles read errors.
 func (s *Store) markImitatedFooter(sortedNames []string) error {
 	var fileID uint32
@@ -40,7 +40,7 @@ func (s *Store) markImitatedFooter(sortedNames []string) error {
 			fileID = parsedID
 		}
 	}
-	if s.hasPrefixes || fileID == 0 || s.mayBeUnsealed(fileID) || !s.endsWithRecord(fileID) {
+	if s.hasPrefixes || fileID == 0 || !s.hasUnlistedRecord(fileID) {
 		return nil
 	}
 	if err := s.markUnsealed(fileID); err != nil {
@@ -49,21 +49,20 @@ func (s *Store) markImitatedFooter(sortedNames []string) error {
 	return s.syncDirectory()
 }
 
-// endsWithRecord reports whether an intact record overlaps the bytes that a footer's trailer would occupy.
-func (s *Store) endsWithRecord(fileID uint32) bool {
+// hasUnlistedRecord reports whether a segment ends like a footer that lacks one of its intact records.
+func (s *Store) hasUnlistedRecord(fileID uint32) bool {
+	listed, hasFooter := s.preloadFooter(formatSegmentName(fileID), nil)
 	info, err := s.options.FS.Stat(s.getPath(formatSegmentName(fileID)))
-	if err != nil {
+	if !hasFooter || err != nil {
 		return false
 	}
 	newest := &segmentWriter{identity: s.identity.withFileID(fileID), fileBytes: info.Size()}
-	content, _, err := s.readWholeSegment(newest)
-	if err != nil {
-		return false
+	content, _, _ := s.readWholeSegment(newest) // After an error, the scan finds no record.
+	isListed := map[entry]bool{}
+	for _, stored := range listed {
+		isListed[stored] = true
 	}
-	for _, stored := range newest.identity.scanRecords(content) {
-		newest.footer.addEntry(stored)
-	}
-	return newest.footer.recordsEnd > max(0, newest.fileBytes-footerTrailerSize)
+	return slices.ContainsFunc(newest.identity.scanRecords(content), func(stored entry) bool { return !isListed[stored] })
 }
 
 // isOrphanedUnsealedName reports whether name marks a segment that is absent from sortedNames.

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,27 @@ func TestRecoveryIgnoresAValueThatEqualsTheFooterOfItsSegment(t *testing.T) {
 func TestRecoveryIgnoresAnImitatedFooterWithoutAnUnsealedFile(t *testing.T) {
 	t.Parallel()
 	checkRecoveryAfterImitatedFooter(t, false)
+}
+
+func TestRecoveryIgnoresAnImitatedFooterInAValueThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	options := makeOptions(vfs.NewMem())
+	store := openStore(t, options)
+	earlier := makeBody(1, 100)
+	requireNoError(t, store.Put([]Body{earlier}))
+	active := *store.active
+	closeStore(t, store)
+
+	path := store.getPath(formatSegmentName(active.identity.fileID))
+	info, err := options.FS.Stat(path)
+	requireNoError(t, err)
+	file, err := options.FS.OpenReadWrite(path, writeCategory)
+	requireNoError(t, err)
+	_, err = file.WriteAt(new(footerBuilder).encodeFooter(active.identity), info.Size())
+	requireNoError(t, errors.Join(err, file.Close()))
+	recovered := openStore(t, options)
+	defer closeStore(t, recovered)
+	requireBodies(t, recovered, []Body{earlier})
 }
 
 func checkRecoveryAfterImitatedFooter(t *testing.T, hasUnsealedFile bool) {
