@@ -59,6 +59,18 @@ A higher threshold of density was rejected on paper: a hot key's flush consists 
 
 3% of the gets found nothing, and 6 to 7% in `writes`. The two `mixed` clusters wrote about 28 GB to one disk just before their slots, so their tails say little.
 
+## `mixed`, one cluster at a time
+
+0e7fdef0 with a new profile for the compiler, against 33871786, alternately and over HTTP, with 5 s per rate from 20,000/s. The host withheld 25 to 170 CPU-seconds in runs that used 250 to 500.
+
+| run | 33871786: at 20,000/s; 25,000/s; score | 0e7fdef0 |
+|---|---|---|
+| 1 | 4,344; 4,935; no rate passed | 6,411; 6,000; no rate passed |
+| 2 | 4,848; 5,395; no rate passed | 6,612; 7,297; 6,612 at 20,000/s |
+| 3 | 4,908; 5,736; 6,098 at 31,250/s | 6,905; 8,335; 10,766 at 39,062/s |
+
+At equal rates, that is 1.2 to 1.6 times the operations per CPU-second, most of it from the control nodes. The scores follow the host's steal time, and are no result.
+
 ## What is left
 
 - In three runs of `small` beside other clusters, puts over streams had a p99 near 85 ms in the first one or two slots. In the one run alone, no write of those slots took over 44 ms.

@@ -56,7 +56,7 @@ has extrapolated from the last report cannot contain a step. Only a sample that 
 That alone does not protect a write, which can reach the new leader before any reply. So `Execute` names the term of the gateway's sample, and another term refuses the whole request and returns its time.
 After an election, a gateway's first writes take one more attempt, and its open requests wait for one sample of the uptimes. That cost was not measured.
 A new term can still show a pause, so the comparison across terms stays. While calls to control nodes fail, the gateway samples the uptimes every 250 ms, so that it knows a restarted process before new requests need it.
-The outage count was rejected as the source's id, because two terms can share one that was never committed. A pause of the gateway together with all voters of a group changes no term, and stays open.
+The outage count was rejected as the source's id, because two terms can share one that was never committed. A pause of the gateway together with a leader that nobody can replace changes no term, and stays open (`paused_gateway_and_leader_apply_old_put`). A running follower's clock could show it.
 
 ## Every use of elapsed time
 
@@ -88,6 +88,7 @@ The survey needs an instant at which a majority's processes all had the revocati
 That costs each revocation at least one more round trip. `TestResponseOfAProcessThatHasRestartedAcknowledgesNothing` fails without it.
 
 For a pause of the whole root group, a call from the leader to the gateway before each proposal was considered, and not built: the pause can begin while its reply waits in the leader's socket.
+That shows only that the commit can be late. A leader that holds later changes back until the gateway's confirmation would keep their order, so the case is open.
 The same holds for the last message of any protocol, so the known issues list the case as outside certkv's reach.
 
 [docs/design/clocks.md](../docs/design/clocks.md#limits) has what remains of the mechanism's own cases.
