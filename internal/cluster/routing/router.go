@@ -42,6 +42,7 @@ type Router struct {
 	lacksRootContact     atomic.Bool
 	isFetchingOverdueMap atomic.Bool
 	hasCallFailed        atomic.Bool // since the last poll of SampleUptimesContinually
+	uptimesSampledAt     time.Time
 	wasMapOverdue        atomic.Bool // since the last poll of FollowMap
 
 	mutex   sync.RWMutex
