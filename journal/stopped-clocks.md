@@ -52,11 +52,11 @@ Both pass now. No real machine was suspended or paused.
 `paused_control_nodes_serve_expired_key` was fixed later, with the first of those options. Both objections were wrong: the lock is taken once per batch, and a sample that the monotonic clock
 has extrapolated from the last report cannot contain a step. Only a sample that shows a pause is recorded. The SDK calls below now end at a detected pause, in place of the wall clock's test.
 
-`paused_gateway_misses_control_outage` was also fixed later, with the option above. Replies carry the term of their elapsed time, and a new term counts as a new source.
-That alone does not protect a write, which can reach the new leader before any reply. So `Execute` names the term of the gateway's sample, and another term refuses the whole request and returns its time.
-After an election, a gateway's first writes take one more attempt, and its open requests wait for one sample of the uptimes. That cost was not measured.
-A new term can still show a pause, so the comparison across terms stays. While calls to control nodes fail, the gateway samples the uptimes every 250 ms, so that it knows a restarted process before new requests need it.
-The outage count was rejected as the source's id, because two terms can share one that was never committed. A pause of the gateway together with a leader that nobody can replace changes no term, and stays open (`paused_gateway_and_leader_apply_old_put`). A running follower's clock could show it.
+A fix of `paused_gateway_misses_control_outage` was built with the option above (ae86c7f8), and undone. Replies carried the term of their elapsed time, a new term counted as a new source,
+and `Execute` named the term of the gateway's sample, because a write can reach the new leader before any reply. Its script passed, but requests then depended on the root group's uptimes after every election.
+With it, `known_wrong_gateway_confirms_clock_step` expired a key early and `admin_change_applies_twice` failed its set-up twice; neither was traced. 22 of 200 simulation seeds failed until d6cf7ea0 let simulated gateways sample the uptimes.
+
+A pause of the gateway together with a leader that nobody can replace changes no term, and is open too (`paused_gateway_and_leader_apply_old_put`). A running follower's clock could show it.
 
 ## Every use of elapsed time
 

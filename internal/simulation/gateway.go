@@ -42,7 +42,6 @@ func startGateway(p *process) {
 	var err error
 	g.core, err = gateway.Start(base, gateway.Options{CacheBytes: pickElement(p.world, []int64{1, 1, 64 << 20})})
 	requireNoError(err)
-	g.startTicks(routing.UptimePollInterval, base.Router.SampleUptimesIfDue)
 	var onDelivered func()
 	buildRequest := func() *wire.HeartbeatRequest {
 		request := &wire.HeartbeatRequest{}

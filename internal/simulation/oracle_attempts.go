@@ -60,7 +60,7 @@ func (w *world) observeRefusals(request *wire.CommitRequest, placements []body.P
 		return
 	}
 	for index, write := range request.Writes {
-		if len(write.Receipts) > 0 && (err != nil || response.IsTermRefused || response.Results[index].Status != wire.WriteStatus_WRITE_STATUS_COMMITTED) {
+		if len(write.Receipts) > 0 && (err != nil || response.Results[index].Status != wire.WriteStatus_WRITE_STATUS_COMMITTED) {
 			w.findWriter(write).unrefusedAttemptCount--
 			w.removeCandidate(w.findWriter(write), placements[index])
 		}

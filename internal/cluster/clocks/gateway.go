@@ -59,20 +59,19 @@ type GroupTimes struct {
 }
 
 type groupSample struct {
-	term       uint64
 	elapsedMs  int64
 	receivedAt time.Time
 }
 
 // RecordSample replaces the group's sample if that is older than minAge.
-func (t *GroupTimes) RecordSample(groupID uint32, term uint64, elapsedMs int64, now time.Time, minAge time.Duration) {
+func (t *GroupTimes) RecordSample(groupID uint32, elapsedMs int64, now time.Time, minAge time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byGroup == nil {
 		t.byGroup = map[uint32]groupSample{}
 	}
 	if now.Sub(t.byGroup[groupID].receivedAt) >= minAge {
-		t.byGroup[groupID] = groupSample{term, elapsedMs, now}
+		t.byGroup[groupID] = groupSample{elapsedMs, now}
 	}
 }
 
@@ -81,9 +80,6 @@ func (t *GroupTimes) getSample(groupID uint32) groupSample {
 	defer t.mutex.Unlock()
 	return t.byGroup[groupID]
 }
-
-// GetTerm returns the term of the group's sample, or 0.
-func (t *GroupTimes) GetTerm(groupID uint32) uint64 { return t.getSample(groupID).term }
 
 // IsSampleDue reports whether the group's sample should be replaced now, so that no write has to wait for that.
 func (t *GroupTimes) IsSampleDue(groupID uint32, now time.Time) bool {

@@ -17,7 +17,7 @@ func makeLocal(age, step time.Duration) Local {
 func TestOldSampleIsNotExtrapolated(t *testing.T) {
 	const groupID = 2
 	var times GroupTimes
-	times.RecordSample(groupID, 1, 1, startTime, 0)
+	times.RecordSample(groupID, 1, startTime, 0)
 	now := startTime.Add(10 * time.Second)
 	elapsedMs, ok := times.ConvertTime(groupID, now.Add(9*time.Second), now)
 	require.True(t, ok)

@@ -32,11 +32,9 @@ type PauseDetector struct {
 	firstReplyAt time.Time
 }
 
-// sourceTime is the content of a reply. A group has only term and elapsed, and a process has no term. Release 33871786
-// sends neither term nor unixMs.
+// sourceTime is the content of a reply. A group has only elapsed, and a process of release 33871786 has no unixMs.
 type sourceTime struct {
 	processID uint64
-	term      uint64
 	elapsed   time.Duration
 	unixMs    int64
 }
@@ -50,17 +48,15 @@ type baseline struct {
 	coveredSince time.Time
 }
 
-// RecordGroupTime takes the elapsed time of a group, in the reply to a request from sentAt. That time stands still
-// between terms, so the first reply of a term can show a pause, but cannot exclude one.
-func (d *PauseDetector) RecordGroupTime(groupID uint32, term uint64, elapsed time.Duration, sentAt time.Time, local Local) {
-	d.recordTime(Source{GroupID: groupID}, sourceTime{term: term, elapsed: elapsed}, sentAt, local)
+// RecordGroupTime takes the elapsed time of a group, in the reply to a request from sentAt.
+func (d *PauseDetector) RecordGroupTime(groupID uint32, elapsed time.Duration, sentAt time.Time, local Local) {
+	d.recordTime(Source{GroupID: groupID}, sourceTime{elapsed: elapsed}, sentAt, local)
 }
 
 // RecordUptime takes the reply of a control node to a request from sentAt.
 func (d *PauseDetector) RecordUptime(nodeID uint32, reply *wire.ProcessTime, sentAt time.Time, local Local) {
 	uptime := time.Duration(reply.GetUptimeMs()) * time.Millisecond
-	content := sourceTime{processID: reply.GetProcessId(), elapsed: uptime, unixMs: reply.GetUnixMs()}
-	d.recordTime(Source{NodeID: nodeID}, content, sentAt, local)
+	d.recordTime(Source{NodeID: nodeID}, sourceTime{reply.GetProcessId(), uptime, reply.GetUnixMs()}, sentAt, local)
 }
 
 func (d *PauseDetector) recordTime(source Source, reply sourceTime, sentAt time.Time, local Local) {
@@ -75,12 +71,11 @@ func (d *PauseDetector) recordTime(source Source, reply sourceTime, sentAt time.
 	minAge, maxAge := sentAt.Sub(previous.receivedAt)+missed, local.Now.Sub(previous.sentAt)+missed
 	tolerance := maxUndetectedPause + maxAge/driftPeriodMs
 	wallAdvanceMs := reply.unixMs - previous.unixMs
-	isSameClock := ok && previous.processID == reply.processID
-	if excess := reply.elapsed - previous.elapsed - maxAge; isSameClock && excess > tolerance {
-		d.recordPause(excess, local.Now)
-	}
 	switch {
-	case isSameClock && previous.term == reply.term:
+	case ok && previous.processID == reply.processID:
+		if excess := reply.elapsed - previous.elapsed - maxAge; excess > tolerance {
+			d.recordPause(excess, local.Now)
+		}
 	case previous.unixMs != 0 && wallAdvanceMs >= (minAge-tolerance).Milliseconds() && wallAdvanceMs <= (maxAge+tolerance).Milliseconds():
 		// The node has restarted, and its wall clock has advanced like the local monotonic clock.
 	default:
@@ -94,7 +89,7 @@ func (d *PauseDetector) recordTime(source Source, reply sourceTime, sentAt time.
 }
 
 // IsConclusiveSince reports whether the replies so far would have shown a pause after instant. The first reply of a
-// source or a term shows none, so a source that is known since before instant must have answered a request that followed it.
+// source shows none, so a source that is known since before instant must have answered a request that followed it.
 // Nothing can show a pause before the first reply of all.
 func (d *PauseDetector) IsConclusiveSince(instant time.Time) bool {
 	newSourceAt := d.newSourceAt.Load()

@@ -13,7 +13,6 @@ import (
 type pausedMachine struct {
 	PauseDetector
 	age, missed, suspended time.Duration
-	term                   uint64
 }
 
 func (m *pausedMachine) readLocal() Local {
@@ -25,7 +24,7 @@ func (m *pausedMachine) callSource(groupID uint32, delay time.Duration) bool {
 	m.age += time.Millisecond
 	sentAt, elapsed := m.readLocal().Now, m.age+m.missed
 	m.age += delay
-	m.RecordGroupTime(groupID, m.term, elapsed, sentAt, m.readLocal())
+	m.RecordGroupTime(groupID, elapsed, sentAt, m.readLocal())
 	return m.HasPausedSince(sentAt, m.readLocal())
 }
 
@@ -68,7 +67,7 @@ func TestReplyThatWaitedThroughAPauseShowsNoSecondOne(t *testing.T) {
 	sentAt, elapsed := m.readLocal().Now, m.age
 	m.missed += time.Minute
 	require.True(t, m.callSource(2, 0))
-	m.RecordGroupTime(3, m.term, elapsed, sentAt, m.readLocal())
+	m.RecordGroupTime(3, elapsed, sentAt, m.readLocal())
 	require.False(t, m.callSource(3, 0))
 }
 
@@ -113,18 +112,5 @@ func TestWallClockOfARestartedNodeCanOnlyExcludeAPause(t *testing.T) {
 		recordUptime(2, test.wallStep)
 		require.Equal(t, test.isConclusive, m.IsConclusiveSince(arrivedAt), test.name)
 		require.False(t, m.WasDetectedSince(startTime), test.name)
-	}
-}
-
-func TestFirstReplyOfATermCanShowAPauseButNotExcludeOne(t *testing.T) {
-	for _, pause := range []time.Duration{0, time.Minute} {
-		m := &pausedMachine{}
-		m.callSource(2, 0)
-		m.age += time.Second
-		arrivedAt := m.readLocal().Now
-		m.term, m.missed = 1, pause
-		require.Equal(t, pause > 0, m.callSource(2, 0))
-		require.False(t, m.IsConclusiveSince(arrivedAt))
-		require.True(t, m.IsConclusiveSince(m.readLocal().Now))
 	}
 }

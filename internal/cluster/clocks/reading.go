@@ -36,8 +36,6 @@ func IsExpired(expiresAtMs, timeMs int64) bool { return expiresAtMs != 0 && expi
 type Reading struct {
 	NowMs, LatestMs int64
 	ElapsedMs       int64
-	// Term is that of the leader, or 0 on a replica that no longer leads. Leader does not set it.
-	Term uint64
 	// OutageCount is that of wire.AcceptedClock.
 	OutageCount uint64
 }

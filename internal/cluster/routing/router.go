@@ -41,8 +41,6 @@ type Router struct {
 	heartbeats           heartbeatSession
 	lacksRootContact     atomic.Bool
 	isFetchingOverdueMap atomic.Bool
-	hasCallFailed        atomic.Bool // since the last poll of SampleUptimesContinually
-	uptimesSampledAt     time.Time
 	wasMapOverdue        atomic.Bool // since the last poll of FollowMap
 
 	mutex   sync.RWMutex
@@ -80,7 +78,6 @@ func (r *Router) ReportFailure(groupID uint32, failed rpc.Target, err error) (ne
 
 // selectAfterFailure returns the leader that err names, or else the replica after failed.
 func (r *Router) selectAfterFailure(groupID uint32, failed rpc.Target, err error) (next rpc.Target, hasHint bool) {
-	r.hasCallFailed.Store(true)
 	current := r.Maps.Get()
 	if hint := current.GetTarget(rpc.Classify(err).LeaderNodeID); hint.Address != "" && hint != failed {
 		return hint, true

@@ -11,29 +11,16 @@ import (
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
-const (
-	uptimeTimeout = 2 * time.Second
-	// UptimePollInterval separates the calls of SampleUptimesIfDue.
-	UptimePollInterval = 250 * time.Millisecond
-)
+const uptimeTimeout = 2 * time.Second
 
 // SampleUptimesContinually gives Pauses a sample of each replica of the root group, with which it can compare the
 // reply that precedes an admin change. Unlike a group's elapsed time, an uptime also advances without a leader.
-// It samples more often while calls fail, so that it knows a restarted process before that serves a request.
 func (r *Router) SampleUptimesContinually(ctx context.Context) {
 	for interval := RetryDelay; pace.Sleep(ctx, interval); {
-		if r.SampleUptimesIfDue(); !r.uptimesSampledAt.IsZero() {
-			interval = UptimePollInterval
+		if r.Maps.Get().Epoch != 0 {
+			r.SampleUptimes()
+			interval = clocks.ReportInterval
 		}
-	}
-}
-
-// SampleUptimesIfDue is one step of SampleUptimesContinually. It is not safe for concurrent use.
-func (r *Router) SampleUptimesIfDue() {
-	isDue := r.hasCallFailed.Swap(false) || time.Since(r.uptimesSampledAt) >= clocks.ReportInterval
-	if isDue && r.Maps.Get().Epoch != 0 {
-		r.SampleUptimes()
-		r.uptimesSampledAt = time.Now()
 	}
 }
 

@@ -262,8 +262,7 @@ type ListChangesResponse struct {
 	OwnedSpans []*Span `protobuf:"bytes,5,rep,name=owned_spans,json=ownedSpans,proto3" json:"owned_spans,omitempty"`
 	MovedSpans []*Span `protobuf:"bytes,6,rep,name=moved_spans,json=movedSpans,proto3" json:"moved_spans,omitempty"`
 	// As in LookupResponse.
-	ElapsedMs     int64  `protobuf:"varint,7,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	ElapsedTerm   uint64 `protobuf:"varint,8,opt,name=elapsed_term,json=elapsedTerm,proto3" json:"elapsed_term,omitempty"`
+	ElapsedMs     int64 `protobuf:"varint,7,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,13 +342,6 @@ func (x *ListChangesResponse) GetMovedSpans() []*Span {
 func (x *ListChangesResponse) GetElapsedMs() int64 {
 	if x != nil {
 		return x.ElapsedMs
-	}
-	return 0
-}
-
-func (x *ListChangesResponse) GetElapsedTerm() uint64 {
-	if x != nil {
-		return x.ElapsedTerm
 	}
 	return 0
 }
@@ -484,7 +476,7 @@ const file_internal_cluster_wire_changes_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x124\n" +
 	"\twitnessed\x18\a \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x12!\n" +
-	"\fallows_stale\x18\b \x01(\bR\vallowsStale\"\xcd\x02\n" +
+	"\fallows_stale\x18\b \x01(\bR\vallowsStale\"\xaa\x02\n" +
 	"\x13ListChangesResponse\x12(\n" +
 	"\achanges\x18\x01 \x03(\v2\x0e.certkv.ChangeR\achanges\x122\n" +
 	"\bposition\x18\x02 \x01(\v2\x16.certkv.ChangePositionR\bposition\x12\x19\n" +
@@ -496,8 +488,7 @@ const file_internal_cluster_wire_changes_proto_rawDesc = "" +
 	"\vmoved_spans\x18\x06 \x03(\v2\f.certkv.SpanR\n" +
 	"movedSpans\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\a \x01(\x03R\telapsedMs\x12!\n" +
-	"\felapsed_term\x18\b \x01(\x04R\velapsedTerm\"f\n" +
+	"elapsed_ms\x18\a \x01(\x03R\telapsedMs\"f\n" +
 	"\fChangeCursor\x12'\n" +
 	"\x0fprefix_checksum\x18\x01 \x01(\aR\x0eprefixChecksum\x12-\n" +
 	"\x06groups\x18\x02 \x03(\v2\x15.certkv.GroupPositionR\x06groups\"^\n" +

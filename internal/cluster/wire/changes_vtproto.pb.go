@@ -95,7 +95,6 @@ func (m *ListChangesResponse) CloneVT() *ListChangesResponse {
 	r.HasMore = m.HasMore
 	r.IsExpired = m.IsExpired
 	r.ElapsedMs = m.ElapsedMs
-	r.ElapsedTerm = m.ElapsedTerm
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -327,9 +326,6 @@ func (this *ListChangesResponse) EqualVT(that *ListChangesResponse) bool {
 		}
 	}
 	if this.ElapsedMs != that.ElapsedMs {
-		return false
-	}
-	if this.ElapsedTerm != that.ElapsedTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -626,11 +622,6 @@ func (m *ListChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ElapsedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedTerm))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.ElapsedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
 		i--
@@ -916,9 +907,6 @@ func (m *ListChangesResponse) SizeVT() (n int) {
 	}
 	if m.ElapsedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
-	}
-	if m.ElapsedTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1701,25 +1689,6 @@ func (m *ListChangesResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ElapsedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2701,25 +2670,6 @@ func (m *ListChangesResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) err
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ElapsedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

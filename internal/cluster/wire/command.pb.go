@@ -840,9 +840,6 @@ type ExecuteRequest struct {
 	OfferedValues [][]byte        `protobuf:"bytes,3,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
 	Witnessed     *CommitPosition `protobuf:"bytes,4,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	GatewayClock  *GatewayClock   `protobuf:"bytes,12,opt,name=gateway_clock,json=gatewayClock,proto3" json:"gateway_clock,omitempty"`
-	// If not 0, only the leader of this term executes the commands. Elapsed time stands still between terms, so only
-	// within one do their deadlines pass during a pause of the gateway.
-	ElapsedTerm   uint64 `protobuf:"varint,13,opt,name=elapsed_term,json=elapsedTerm,proto3" json:"elapsed_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,13 +907,6 @@ func (x *ExecuteRequest) GetGatewayClock() *GatewayClock {
 		return x.GatewayClock
 	}
 	return nil
-}
-
-func (x *ExecuteRequest) GetElapsedTerm() uint64 {
-	if x != nil {
-		return x.ElapsedTerm
-	}
-	return 0
 }
 
 // The leader answers at once, with a CommitResponse without results.
@@ -1166,14 +1156,13 @@ const file_internal_cluster_wire_command_proto_rawDesc = "" +
 	"Submission\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12+\n" +
-	"\breceipts\x18\x03 \x03(\v2\x0f.certkv.ReceiptR\breceipts\"\x9c\x02\n" +
+	"\breceipts\x18\x03 \x03(\v2\x0f.certkv.ReceiptR\breceipts\"\xf9\x01\n" +
 	"\x0eExecuteRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x124\n" +
 	"\vsubmissions\x18\x02 \x03(\v2\x12.certkv.SubmissionR\vsubmissions\x12%\n" +
 	"\x0eoffered_values\x18\x03 \x03(\fR\rofferedValues\x124\n" +
 	"\twitnessed\x18\x04 \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x129\n" +
-	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\x12!\n" +
-	"\felapsed_term\x18\r \x01(\x04R\velapsedTerm\"f\n" +
+	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"f\n" +
 	"\x13GetGroupTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x124\n" +
 	"\twitnessed\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xb2\x01\n" +

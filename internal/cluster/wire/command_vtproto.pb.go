@@ -339,7 +339,6 @@ func (m *ExecuteRequest) CloneVT() *ExecuteRequest {
 	r.GroupId = m.GroupId
 	r.Witnessed = m.Witnessed.CloneVT()
 	r.GatewayClock = m.GatewayClock.CloneVT()
-	r.ElapsedTerm = m.ElapsedTerm
 	if rhs := m.Submissions; rhs != nil {
 		tmpContainer := make([]*Submission, len(rhs))
 		for k, v := range rhs {
@@ -909,9 +908,6 @@ func (this *ExecuteRequest) EqualVT(that *ExecuteRequest) bool {
 		return false
 	}
 	if !this.GatewayClock.EqualVT(that.GatewayClock) {
-		return false
-	}
-	if this.ElapsedTerm != that.ElapsedTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1795,11 +1791,6 @@ func (m *ExecuteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ElapsedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedTerm))
-		i--
-		dAtA[i] = 0x68
-	}
 	if m.GatewayClock != nil {
 		size, err := m.GatewayClock.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2439,9 +2430,6 @@ func (m *ExecuteRequest) SizeVT() (n int) {
 	if m.GatewayClock != nil {
 		l = m.GatewayClock.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ElapsedTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4482,25 +4470,6 @@ func (m *ExecuteRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6923,25 +6892,6 @@ func (m *ExecuteRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -385,8 +385,7 @@ type LookupResponse struct {
 	Term   uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Voters []uint64 `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// As in CommitResponse.
-	ElapsedMs   int64  `protobuf:"varint,6,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	ElapsedTerm uint64 `protobuf:"varint,61,opt,name=elapsed_term,json=elapsedTerm,proto3" json:"elapsed_term,omitempty"`
+	ElapsedMs int64 `protobuf:"varint,6,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// None, or one per key: an unverified copy of its value, or empty.
 	Values [][]byte `protobuf:"bytes,7,rep,name=values,proto3" json:"values,omitempty"`
 	// The least time that the caller should leave between its lookups for this group: 0, or a power of 2 up to 16.
@@ -477,13 +476,6 @@ func (x *LookupResponse) GetVoters() []uint64 {
 func (x *LookupResponse) GetElapsedMs() int64 {
 	if x != nil {
 		return x.ElapsedMs
-	}
-	return 0
-}
-
-func (x *LookupResponse) GetElapsedTerm() uint64 {
-	if x != nil {
-		return x.ElapsedTerm
 	}
 	return 0
 }
@@ -811,10 +803,6 @@ type CommitResponse struct {
 	// without a leader, and a new leader resumes at the last committed value, which may be up to 10 s less than one reported here.
 	// It is 0 while the leader cannot ensure that.
 	ElapsedMs int64 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	// The term in which elapsed_ms was read. Release 33871786 does not set it.
-	ElapsedTerm uint64 `protobuf:"varint,61,opt,name=elapsed_term,json=elapsedTerm,proto3" json:"elapsed_term,omitempty"`
-	// The request's elapsed_term is not the leader's term, so no command was executed and results is empty.
-	IsTermRefused bool `protobuf:"varint,62,opt,name=is_term_refused,json=isTermRefused,proto3" json:"is_term_refused,omitempty"`
 	// The latest time that may be true, while downtime does not count yet; otherwise 0.
 	LatestTimeMs int64 `protobuf:"varint,45,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
 	// At or after the entries of the writes. It is set from feature level 2 on, if the request has writes.
@@ -879,20 +867,6 @@ func (x *CommitResponse) GetElapsedMs() int64 {
 		return x.ElapsedMs
 	}
 	return 0
-}
-
-func (x *CommitResponse) GetElapsedTerm() uint64 {
-	if x != nil {
-		return x.ElapsedTerm
-	}
-	return 0
-}
-
-func (x *CommitResponse) GetIsTermRefused() bool {
-	if x != nil {
-		return x.IsTermRefused
-	}
-	return false
 }
 
 func (x *CommitResponse) GetLatestTimeMs() int64 {
@@ -1036,8 +1010,7 @@ type ListKeysResponse struct {
 	// The parts of [start, end) that the search for the hash has covered.
 	SearchedSpans []*Span `protobuf:"bytes,15,rep,name=searched_spans,json=searchedSpans,proto3" json:"searched_spans,omitempty"`
 	// As in LookupResponse.
-	ElapsedMs     int64  `protobuf:"varint,13,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	ElapsedTerm   uint64 `protobuf:"varint,61,opt,name=elapsed_term,json=elapsedTerm,proto3" json:"elapsed_term,omitempty"`
+	ElapsedMs     int64 `protobuf:"varint,13,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,13 +1076,6 @@ func (x *ListKeysResponse) GetSearchedSpans() []*Span {
 func (x *ListKeysResponse) GetElapsedMs() int64 {
 	if x != nil {
 		return x.ElapsedMs
-	}
-	return 0
-}
-
-func (x *ListKeysResponse) GetElapsedTerm() uint64 {
-	if x != nil {
-		return x.ElapsedTerm
 	}
 	return 0
 }
@@ -2093,7 +2059,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x14cached_hash_prefixes\x18\x04 \x03(\aR\x12cachedHashPrefixes\x12%\n" +
 	"\x0eoffered_values\x18\x05 \x03(\fR\rofferedValues\x124\n" +
 	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x129\n" +
-	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"\xf2\x02\n" +
+	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"\xcf\x02\n" +
 	"\x0eLookupResponse\x12\x14\n" +
 	"\x05heads\x18\x01 \x03(\fR\x05heads\x12'\n" +
 	"\x0funowned_indexes\x18\x02 \x03(\rR\x0eunownedIndexes\x12+\n" +
@@ -2103,8 +2069,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x06 \x01(\x03R\telapsedMs\x12!\n" +
-	"\felapsed_term\x18= \x01(\x04R\velapsedTerm\x12\x16\n" +
+	"elapsed_ms\x18\x06 \x01(\x03R\telapsedMs\x12\x16\n" +
 	"\x06values\x18\a \x03(\fR\x06values\x12*\n" +
 	"\x11round_interval_ms\x18\n" +
 	" \x01(\rR\x0froundIntervalMs\"[\n" +
@@ -2128,15 +2093,13 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\vWriteResult\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.certkv.WriteStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xb9\x02\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xee\x01\n" +
 	"\x0eCommitResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.WriteResultR\aresults\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12!\n" +
-	"\felapsed_term\x18= \x01(\x04R\velapsedTerm\x12&\n" +
-	"\x0fis_term_refused\x18> \x01(\bR\risTermRefused\x12$\n" +
+	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12$\n" +
 	"\x0elatest_time_ms\x18- \x01(\x03R\flatestTimeMs\x122\n" +
 	"\bposition\x18< \x01(\v2\x16.certkv.CommitPositionR\bposition\"\xb5\x02\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
@@ -2149,7 +2112,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x12\n" +
 	"\x04hash\x18\x0e \x01(\fR\x04hash\x124\n" +
 	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x129\n" +
-	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"\xe7\x01\n" +
+	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"\xc4\x01\n" +
 	"\x10ListKeysResponse\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1d\n" +
 	"\n" +
@@ -2157,8 +2120,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\rmatching_head\x18\x0e \x01(\fR\fmatchingHead\x123\n" +
 	"\x0esearched_spans\x18\x0f \x03(\v2\f.certkv.SpanR\rsearchedSpans\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\r \x01(\x03R\telapsedMs\x12!\n" +
-	"\felapsed_term\x18= \x01(\x04R\velapsedTerm\".\n" +
+	"elapsed_ms\x18\r \x01(\x03R\telapsedMs\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\xec\x01\n" +

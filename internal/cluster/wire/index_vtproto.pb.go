@@ -113,7 +113,6 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 	r.TimeMs = m.TimeMs
 	r.Term = m.Term
 	r.ElapsedMs = m.ElapsedMs
-	r.ElapsedTerm = m.ElapsedTerm
 	r.RoundIntervalMs = m.RoundIntervalMs
 	if rhs := m.Heads; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -280,8 +279,6 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r.TimeMs = m.TimeMs
 	r.MapEpoch = m.MapEpoch
 	r.ElapsedMs = m.ElapsedMs
-	r.ElapsedTerm = m.ElapsedTerm
-	r.IsTermRefused = m.IsTermRefused
 	r.LatestTimeMs = m.LatestTimeMs
 	r.Position = m.Position.CloneVT()
 	if rhs := m.Results; rhs != nil {
@@ -345,7 +342,6 @@ func (m *ListKeysResponse) CloneVT() *ListKeysResponse {
 	}
 	r := new(ListKeysResponse)
 	r.ElapsedMs = m.ElapsedMs
-	r.ElapsedTerm = m.ElapsedTerm
 	if rhs := m.Entries; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -950,9 +946,6 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 	if this.RoundIntervalMs != that.RoundIntervalMs {
 		return false
 	}
-	if this.ElapsedTerm != that.ElapsedTerm {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1149,12 +1142,6 @@ func (this *CommitResponse) EqualVT(that *CommitResponse) bool {
 	if !this.Position.EqualVT(that.Position) {
 		return false
 	}
-	if this.ElapsedTerm != that.ElapsedTerm {
-		return false
-	}
-	if this.IsTermRefused != that.IsTermRefused {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1242,9 +1229,6 @@ func (this *ListKeysResponse) EqualVT(that *ListKeysResponse) bool {
 				return false
 			}
 		}
-	}
-	if this.ElapsedTerm != that.ElapsedTerm {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1991,13 +1975,6 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ElapsedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedTerm))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.RoundIntervalMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundIntervalMs))
 		i--
@@ -2433,25 +2410,6 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsTermRefused {
-		i--
-		if m.IsTermRefused {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
-	}
-	if m.ElapsedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedTerm))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.Position != nil {
 		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2626,13 +2584,6 @@ func (m *ListKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ElapsedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedTerm))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
 	}
 	if len(m.SearchedSpans) > 0 {
 		for iNdEx := len(m.SearchedSpans) - 1; iNdEx >= 0; iNdEx-- {
@@ -3718,9 +3669,6 @@ func (m *LookupResponse) SizeVT() (n int) {
 	if m.RoundIntervalMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundIntervalMs))
 	}
-	if m.ElapsedTerm != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedTerm))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3856,12 +3804,6 @@ func (m *CommitResponse) SizeVT() (n int) {
 		l = m.Position.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ElapsedTerm != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedTerm))
-	}
-	if m.IsTermRefused {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3934,9 +3876,6 @@ func (m *ListKeysResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.ElapsedTerm != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElapsedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5445,25 +5384,6 @@ func (m *LookupResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6361,45 +6281,6 @@ func (m *CommitResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTermRefused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsTermRefused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6923,25 +6804,6 @@ func (m *ListKeysResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10439,25 +10301,6 @@ func (m *LookupResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11355,45 +11198,6 @@ func (m *CommitResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTermRefused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsTermRefused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11899,25 +11703,6 @@ func (m *ListKeysResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 				return err
 			}
 			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedTerm", wireType)
-			}
-			m.ElapsedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

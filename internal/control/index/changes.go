@@ -60,8 +60,7 @@ func (g *group) readChanges(request *wire.ListChangesRequest) (*wire.ListChanges
 			response = &wire.ListChangesResponse{Position: &wire.ChangePosition{Index: current.AppliedIndex}, IsExpired: true}
 		}
 	}
-	response.OwnedSpans = current.GetOwnedSpans().Clip(request.Span)
-	response.ElapsedMs, response.ElapsedTerm = g.getReportedElapsed(clock)
+	response.OwnedSpans, response.ElapsedMs = current.GetOwnedSpans().Clip(request.Span), g.getReportedElapsedMs(clock)
 	response.Position.Term, err = g.replica.ReadEntryTerm(response.Position.Index)
 	_, leadershipErr := g.checkLeadership()
 	return response, cmp.Or(leadershipErr, err)

@@ -52,7 +52,6 @@ func (c *groupClock) updateLocked() (clocks.Reading, error) {
 	}
 	input.Local, input.Term, input.CommittedClock = options.ReadLocalClocks(), status.Term, committed.AcceptedClock
 	reading, ok := c.leader.Update(input)
-	reading.Term = status.Term
 	if !ok {
 		return reading, rpc.Errorf(rpc.CodeUnavailable, "leader of group %d has no recent clock samples from a quorum", g.id)
 	}
@@ -66,14 +65,13 @@ func (g *group) readClock() (clocks.Reading, error) {
 	return g.clock.updateLocked()
 }
 
-// getReportedElapsed returns 0 for a reading without a term, and for one that is far beyond the log, as after a pause. The
-// next leader may resume at the committed time, and a deadline from that reading would then outlast the results of
-// other attempts.
-func (g *group) getReportedElapsed(reading clocks.Reading) (elapsedMs int64, term uint64) {
-	if current := g.machine.GetSummary(); reading.Term == 0 || reading.ElapsedMs-current.GetElapsedMs() > maxUncommittedMs {
-		return 0, 0
+// getReportedElapsedMs returns 0 for a reading that is far beyond the log, as after a pause. The next leader may resume
+// at the committed time, and a deadline from that reading would then outlast the results of other attempts.
+func (g *group) getReportedElapsedMs(reading clocks.Reading) int64 {
+	if current := g.machine.GetSummary(); reading.ElapsedMs-current.GetElapsedMs() > maxUncommittedMs {
+		return 0
 	}
-	return reading.ElapsedMs, reading.Term
+	return reading.ElapsedMs
 }
 
 func (g *group) hasPendingDowntime() bool {

@@ -142,19 +142,3 @@ func TestUncertainTimeDiffersFromAMovingRange(t *testing.T) {
 		require.Equal(t, groupID == firstGroup, len(response.UncertainIndexes) == 1)
 	}
 }
-
-func TestLeaderExecutesNoCommandOfAnotherTerm(t *testing.T) {
-	h := newHarness(t)
-	term := h.replicas[firstGroup].status.Term
-	executeInTerm := func(elapsedTerm uint64) *wire.CommitResponse {
-		request := newExecuteRequest(firstGroup, h.newPut("key", "value"))
-		request.ElapsedTerm = elapsedTerm
-		return call(h, h.service.Execute, request)
-	}
-	h.replicas[firstGroup].status.Term = term + 2
-	refusal := executeInTerm(term + 1)
-	require.True(t, refusal.IsTermRefused)
-	require.Equal(t, term+2, refusal.ElapsedTerm)
-	require.Nil(t, h.getHead(firstGroup, "key"))
-	require.Equal(t, committed, executeInTerm(refusal.ElapsedTerm).Results[0].Status)
-}

@@ -15,19 +15,13 @@ func (s *Service) ReportClock(sample *wire.GatewayClock, reply func(*wire.Empty,
 	reply(&wire.Empty{}, nil)
 }
 
-// Execute serves wire.Execute. Unless it refuses the term, the response has one result for each submission.
+// Execute serves wire.Execute. The response has one result for each submission.
 func (s *Service) Execute(request *wire.ExecuteRequest, reply func(*wire.CommitResponse, error)) {
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
 	s.clocks.DetectPause(request.GatewayClock, s.options.ReadLocalClocks())
-	g, status, err := s.getVerifiedGroup(request.GroupId)
+	g, _, err := s.getVerifiedGroup(request.GroupId)
 	if err != nil {
 		reply(nil, err)
-		return
-	}
-	if request.ElapsedTerm != 0 && request.ElapsedTerm != status.Term {
-		response := g.buildCommitResponse(commitResult{})
-		response.IsTermRefused = true
-		reply(response, nil)
 		return
 	}
 	s.values.addOffers(request.OfferedValues)
@@ -60,8 +54,7 @@ func (g *group) buildCommitResponse(committed commitResult) *wire.CommitResponse
 	if err != nil {
 		clock.NowMs = g.machine.GetSummary().TimeMs
 	}
-	response.TimeMs = clock.NowMs
-	response.ElapsedMs, response.ElapsedTerm = g.getReportedElapsed(clock)
+	response.TimeMs, response.ElapsedMs = clock.NowMs, g.getReportedElapsedMs(clock)
 	if clock.IsUncertain() && g.hasPendingDowntime() {
 		response.LatestTimeMs = clock.LatestMs
 	}

@@ -71,7 +71,7 @@ func (l *list) scanRest(err error) {
 		l.reply(nil, err) // The page would claim to cover keys that it has not read.
 	case l.page.IsComplete:
 		g.load.recordList(l.page.Response.Entries, l.page.KeyCount)
-		l.page.Response.ElapsedMs, l.page.Response.ElapsedTerm = g.getReportedElapsed(l.page.Clock)
+		l.page.Response.ElapsedMs = g.getReportedElapsedMs(l.page.Clock)
 		l.reply(&l.page.Response, nil)
 	default:
 		g.service.scheduleScan(l.request.Start, l.deadline, l.scan, l.scanRest)

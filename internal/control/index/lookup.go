@@ -178,8 +178,7 @@ func (l *lookup) finish() {
 		return
 	}
 	l.group.service.values.attachValues(l.request, &l.response)
-	l.response.TimeMs = l.clock.NowMs
-	l.response.ElapsedMs, l.response.ElapsedTerm = l.group.getReportedElapsed(l.clock)
+	l.response.TimeMs, l.response.ElapsedMs = l.clock.NowMs, l.group.getReportedElapsedMs(l.clock)
 	slices.Sort(l.response.UnownedIndexes)
 	l.reply(&l.response, nil)
 }

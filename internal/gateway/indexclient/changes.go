@@ -39,7 +39,7 @@ func (c *Client) StartListChanges(request *wire.ListChangesRequest, deadline tim
 	groupID, sentAt := request.GroupId, time.Now()
 	request.TimeoutMs, request.Witnessed = getTimeoutMs(deadline), c.positions.GetPosition(groupID)
 	startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.ListChanges, request, deadline, func(response *wire.ListChangesResponse, err error) {
-		c.detectPause(groupID, response, sentAt)
+		c.detectPause(groupID, response.GetElapsedMs(), sentAt)
 		done(response, err)
 	})
 }

@@ -21,26 +21,20 @@ const (
 	ClockRefreshInterval = 250 * time.Millisecond
 )
 
-// timedResponse has a group's elapsed time, or 0, and the term in which that was read.
-type timedResponse interface {
-	GetElapsedMs() int64
-	GetElapsedTerm() uint64
-}
-
-// detectPause takes the response to a request from sentAt.
-func (c *Client) detectPause(groupID uint32, response timedResponse, sentAt time.Time) {
-	if elapsed := time.Duration(response.GetElapsedMs()) * time.Millisecond; elapsed > 0 {
-		c.Router.Pauses.RecordGroupTime(groupID, response.GetElapsedTerm(), elapsed, sentAt, bootclock.Read())
+// detectPause takes the elapsed time, or 0, in the reply to a request from sentAt.
+func (c *Client) detectPause(groupID uint32, elapsedMs int64, sentAt time.Time) {
+	if elapsedMs > 0 {
+		c.Router.Pauses.RecordGroupTime(groupID, time.Duration(elapsedMs)*time.Millisecond, sentAt, bootclock.Read())
 	}
 }
 
 // recordGroupTime replaces the group's sample if that is older than minAge. It calls detectPause first, so that no
 // request from before a pause gets its deadline from a later sample.
-func (c *Client) recordGroupTime(groupID uint32, response timedResponse, sentAt time.Time, minAge time.Duration) {
+func (c *Client) recordGroupTime(groupID uint32, elapsedMs int64, sentAt time.Time, minAge time.Duration) {
 	now := time.Now()
-	c.detectPause(groupID, response, sentAt)
-	if elapsedMs := response.GetElapsedMs(); elapsedMs > 0 {
-		c.groupTimes.RecordSample(groupID, response.GetElapsedTerm(), elapsedMs, now, minAge)
+	c.detectPause(groupID, elapsedMs, sentAt)
+	if elapsedMs > 0 {
+		c.groupTimes.RecordSample(groupID, elapsedMs, now, minAge)
 	}
 }
 
@@ -87,7 +81,7 @@ func (c *Client) SampleAllClocks() {
 func (c *Client) sampleGroupTime(groupID uint32) {
 	request, sentAt := &wire.GetGroupTimeRequest{GroupId: groupID}, time.Now()
 	c.leaders.startTimeQuery(request, sentAt.Add(sampleRefreshTimeout), func(response *wire.CommitResponse, err error) {
-		c.recordGroupTime(groupID, response, sentAt, 0)
+		c.recordGroupTime(groupID, response.GetElapsedMs(), sentAt, 0)
 		if err != nil {
 			c.RequestWallClockReport()
 		}
@@ -137,6 +131,3 @@ func (c *Client) ReportWallClock() {
 func (c *Client) ConvertTime(groupID uint32, instant time.Time) (elapsedMs int64, ok bool) {
 	return c.groupTimes.ConvertTime(groupID, instant, time.Now())
 }
-
-// GetElapsedTerm returns the term of the sample that ConvertTime uses, or 0.
-func (c *Client) GetElapsedTerm(groupID uint32) uint64 { return c.groupTimes.GetTerm(groupID) }

@@ -1,7 +1,6 @@
 package indexclient
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/rpc"
@@ -16,9 +15,6 @@ type Commit struct {
 	wire.CommandBuffer // if it is empty, only the group's time is requested
 	Receipts           []*wire.Receipt
 	GroupID            uint32
-	// ElapsedTerm, unless 0, is the only term that may execute the command. It is a result of GetElapsedTerm from
-	// before the last check for a pause.
-	ElapsedTerm uint64
 	// EndsRound is set if no other put of the same round of stores still waits for receipts.
 	EndsRound bool
 	// Result and the leader's MapEpoch are set by an attempt that succeeds.
@@ -63,9 +59,6 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 		if item.hasCommand() {
 			request.Submissions = append(request.Submissions, &item.submission)
 		}
-		if item.ElapsedTerm != 0 {
-			request.ElapsedTerm = min(cmp.Or(request.ElapsedTerm, item.ElapsedTerm), item.ElapsedTerm)
-		}
 		if item.deadline.Before(deadline) {
 			deadline = item.deadline
 		}
@@ -73,12 +66,10 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 	request.Witnessed, request.GatewayClock = c.positions.GetPosition(groupID), c.buildClockSample()
 	sentAt := time.Now()
 	done := func(response *wire.CommitResponse, err error) {
-		if err == nil && response.IsTermRefused {
-			err = rpc.Errorf(rpc.CodeUnavailable, "group %d has had an election since term %d", groupID, request.ElapsedTerm)
-		} else if err == nil && len(response.Results) != len(request.Submissions) {
+		if err == nil && len(response.Results) != len(request.Submissions) {
 			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d commands", groupID, len(response.Results), len(request.Submissions))
 		}
-		c.recordGroupTime(groupID, response, sentAt, 0)
+		c.recordGroupTime(groupID, response.GetElapsedMs(), sentAt, 0)
 		c.finishCommits(groupID, items, response, err)
 	}
 	if len(request.Submissions) == 0 {

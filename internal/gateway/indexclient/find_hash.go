@@ -22,7 +22,7 @@ func (c *Client) FindHash(task *eventloop.Task, tenantID uint64, hash body.Hash,
 		request := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: 1, Hash: hash[:], TimeoutMs: getTimeoutMs(deadline)}
 		request.Witnessed, request.GatewayClock = c.positions.GetPosition(groupID), c.buildClockSample()
 		startLeaderCall(c.leaders, groupID, c.Router.GetLeader(groupID), wire.ListKeys, request, deadline, func(response *wire.ListKeysResponse, err error) {
-			c.detectPause(groupID, response, sentAt)
+			c.detectPause(groupID, response.GetElapsedMs(), sentAt)
 			results <- result{response, err}
 			task.Wake()
 		})

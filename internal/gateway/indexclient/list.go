@@ -61,7 +61,7 @@ func (c *Client) callListKeys(task *eventloop.Task, request *wire.ListKeysReques
 	request.TimeoutMs, request.Witnessed, request.GatewayClock = getTimeoutMs(deadline), c.positions.GetPosition(request.GroupId), c.buildClockSample()
 	sentAt := time.Now()
 	response, err := callLeader(c.leaders, task, request.GroupId, wire.ListKeys, request, deadline)
-	c.detectPause(request.GroupId, response, sentAt)
+	c.detectPause(request.GroupId, response.GetElapsedMs(), sentAt)
 	return response, err
 }
 

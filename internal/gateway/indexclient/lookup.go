@@ -153,7 +153,7 @@ func (b *lookupBatch) finish(response *wire.LookupResponse, err error) {
 	}
 	b.client.rounds.getGroup(b.groupID).recordBatch(response, time.Since(b.startedAt))
 	// A recent sample is kept, because this one has aged while its term was confirmed.
-	b.client.recordGroupTime(b.groupID, response, b.startedAt, time.Second)
+	b.client.recordGroupTime(b.groupID, response.GetElapsedMs(), b.startedAt, time.Second)
 	keyIndex, continuations := 0, make([]eventloop.Work, 0, len(b.lookups))
 	for _, item := range b.lookups {
 		item.LeaderID, item.timeMs, item.elapsedMs = b.leader.NodeID, response.GetTimeMs(), response.GetElapsedMs()

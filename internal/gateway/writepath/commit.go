@@ -138,7 +138,6 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		put.ReceiptEpoch, put.Body.Placement = pending.certification.Epoch, uint32(pending.certification.Placement)
 	}
 
-	pending.ElapsedTerm = s.index.GetElapsedTerm(pending.GroupID)
 	if err := request.ConfirmValidity(); err != nil { // This process may have been paused while the group's elapsed time stood still.
 		return err
 	}
