@@ -17,14 +17,15 @@
 # last domain, whose repair starts 120 s later). Give them in ascending order.
 #
 # CLUSTER_DIRECTORY is from create-cluster.sh, with a file named generators that lists the hosts of certkv bench.
-# certkv, fill-cluster and run-clients must be in PATH. BENCH_FLAGS replaces "--multiplex --affinity --connections 32768".
+# certkv, fill-cluster, run-clients, probe-network and historycheck must be in PATH.
+# BENCH_FLAGS replaces "--multiplex --affinity --connections 32768".
 set -euo pipefail
 
 cluster_directory=${1:?missing CLUSTER_DIRECTORY} host=${2:?missing HOST}
 data_directory=${3:?missing DATA_DIRECTORY} output_directory=${4:?missing OUTPUT_DIRECTORY} step=${5:?missing STEP}
 shift 5
 script_directory=$(dirname "$0") log_directory=$output_directory/logs plan_directory=$cluster_directory/plan
-fault_seconds=${FAULT_SECONDS:-20}
+fault_seconds=${FAULT_SECONDS:-20} probe_port=7399
 CERTKV_ENDPOINTS=$(<"$cluster_directory/endpoints")
 CERTKV_ADMIN_TOKEN=$(<"$cluster_directory/admin-token")
 export CERTKV_ENDPOINTS CERTKV_ADMIN_TOKEN
@@ -36,6 +37,22 @@ wait_until() { while (($(date +%s) < $1)); do sleep 0.05; done; }
 
 # list_nodes COLUMN VALUE prints the names of the matching rows of the node table.
 list_nodes() { awk -v column="$1" -v value="$2" '$column == value { print $1 }' "$cluster_directory/nodes"; }
+
+# list_probes ROLE prints the probe addresses of that role's hosts.
+list_probes() { awk -v role="$1" -v port=$probe_port '$2 == role { print $4 ":" port }' "$cluster_directory/nodes" | sort -u | paste -sd,; }
+
+# Takes the hops of a get that misses the gateway's cache. A generator prints their latency every 30 s.
+run_probe() {
+	if is_generator; then
+		while true; do
+			echo "time=$(date +%s) $(probe-network -rate 100 -duration 28s "$(list_probes gateway)")"
+		done
+	elif [[ $(list_nodes 4 "$host") == *gateway-* ]]; then
+		exec probe-network -listen :$probe_port "$(list_probes control)" "$(list_probes storage)"
+	else
+		exec probe-network -listen :$probe_port
+	fi
+}
 
 control_nodes() {
 	"$script_directory/control-host.sh" "$1" "$cluster_directory" "$host" "$data_directory/nodes" "$log_directory" "${@:2}"
@@ -85,7 +102,7 @@ inject_fault() {
 }
 
 run_measure() {
-	local start=${1:?missing START} rate=${2:?missing RATE} seconds=${3:?missing SECONDS} fault bench_flags clients_pid=
+	local start=${1:?missing START} rate=${2:?missing RATE} seconds=${3:?missing SECONDS} fault bench_flags client_pids=()
 	shift 3
 	for fault; do
 		[[ $fault =~ ^(crash-gateway|stall-group|lose-domain)@[1-9][0-9]*$ ]] ||
@@ -97,11 +114,15 @@ run_measure() {
 	interface=${INTERFACE:-$(awk '$2 == "00000000" { name = $1 } END { print name ? name : "lo" }' /proc/net/route)}
 	"$script_directory/record-usage.py" "$log_directory" "$interface" >"$result_directory/usage.csv" &
 	"$script_directory/record-metrics.py" "$cluster_directory" "$host" >"$result_directory/metrics.csv" 2>>"$recorder_log" &
+	run_probe >"$result_directory/probe.txt" 2>>"$recorder_log" &
 	trap 'jobs -p | xargs -r kill 2>/dev/null || true' EXIT
 	if is_coordinator; then
 		"$script_directory/record-status.py" "$cluster_directory" >"$result_directory/status.csv" 2>>"$recorder_log" &
-		run-clients -duration "$((start + seconds - $(date +%s)))s" >"$result_directory/clients.txt" &
-		clients_pid=$!
+		local duration=$((start + seconds - $(date +%s)))s
+		run-clients -duration $duration >"$result_directory/clients.txt" &
+		client_pids+=($!)
+		historycheck -endpoints "$CERTKV_ENDPOINTS" -protocol stream -rate 200 -duration $duration >"$result_directory/history.txt" 2>&1 &
+		client_pids+=($!)
 	fi
 	if is_generator; then
 		# Requests for a stalled group must not take all of --connections, and so delay those for the others.
@@ -109,7 +130,7 @@ run_measure() {
 		"$script_directory/run-shard.sh" "$cluster_directory" "$cluster_directory/generators" "$host" "$data_directory" \
 			--workload "$plan_directory/workload.json" --tokens "$plan_directory/tokens" --rate "$rate" --start-at "$start" \
 			--warmup 0s --duration "${seconds}s" "${bench_flags[@]}" >"$result_directory/shard.json"
-		[[ -z $clients_pid ]] || wait "$clients_pid"
+		for pid in "${client_pids[@]}"; do wait "$pid"; done
 		return
 	fi
 	local stalled_names=
