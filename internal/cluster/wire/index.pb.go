@@ -897,6 +897,8 @@ type ListKeysRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// If set, the response has only matching_head.
 	Hash []byte `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`
+	// If set, the response has the keys that were live at this group time. From feature level 3 on.
+	AsOfMs int64 `protobuf:"varint,50,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	// As in LookupRequest.
 	Witnessed     *CommitPosition `protobuf:"bytes,60,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	GatewayClock  *GatewayClock   `protobuf:"bytes,12,opt,name=gateway_clock,json=gatewayClock,proto3" json:"gateway_clock,omitempty"`
@@ -983,6 +985,13 @@ func (x *ListKeysRequest) GetHash() []byte {
 	return nil
 }
 
+func (x *ListKeysRequest) GetAsOfMs() int64 {
+	if x != nil {
+		return x.AsOfMs
+	}
+	return 0
+}
+
 func (x *ListKeysRequest) GetWitnessed() *CommitPosition {
 	if x != nil {
 		return x.Witnessed
@@ -1010,9 +1019,11 @@ type ListKeysResponse struct {
 	// The parts of [start, end) that the search for the hash has covered.
 	SearchedSpans []*Span `protobuf:"bytes,15,rep,name=searched_spans,json=searchedSpans,proto3" json:"searched_spans,omitempty"`
 	// As in LookupResponse.
-	ElapsedMs     int64 `protobuf:"varint,13,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ElapsedMs int64 `protobuf:"varint,13,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// If set, the response has nothing else.
+	HistoryRefusal *HistoryRefusal `protobuf:"bytes,50,opt,name=history_refusal,json=historyRefusal,proto3" json:"history_refusal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListKeysResponse) Reset() {
@@ -1080,6 +1091,76 @@ func (x *ListKeysResponse) GetElapsedMs() int64 {
 	return 0
 }
 
+func (x *ListKeysResponse) GetHistoryRefusal() *HistoryRefusal {
+	if x != nil {
+		return x.HistoryRefusal
+	}
+	return nil
+}
+
+// Why a group cannot read the history of a key. With no field set, it keeps none.
+type HistoryRefusal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requested time precedes this one.
+	CompleteSinceMs int64 `protobuf:"varint,1,opt,name=complete_since_ms,json=completeSinceMs,proto3" json:"complete_since_ms,omitempty"`
+	// The requested time has not passed, and this is the latest time that may be true.
+	LatestTimeMs  int64 `protobuf:"varint,2,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
+	IsUnowned     bool  `protobuf:"varint,3,opt,name=is_unowned,json=isUnowned,proto3" json:"is_unowned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRefusal) Reset() {
+	*x = HistoryRefusal{}
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRefusal) ProtoMessage() {}
+
+func (x *HistoryRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRefusal.ProtoReflect.Descriptor instead.
+func (*HistoryRefusal) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HistoryRefusal) GetCompleteSinceMs() int64 {
+	if x != nil {
+		return x.CompleteSinceMs
+	}
+	return 0
+}
+
+func (x *HistoryRefusal) GetLatestTimeMs() int64 {
+	if x != nil {
+		return x.LatestTimeMs
+	}
+	return 0
+}
+
+func (x *HistoryRefusal) GetIsUnowned() bool {
+	if x != nil {
+		return x.IsUnowned
+	}
+	return false
+}
+
 // The index keys in [start, end). An empty end is the end of the key space.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1091,7 +1172,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1184,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1197,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Span) GetStart() []byte {
@@ -1154,7 +1235,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1247,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1260,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListReferencesRequest) GetGroupId() uint32 {
@@ -1246,7 +1327,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1339,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1352,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListReferencesResponse) GetReferences() [][]byte {
@@ -1335,7 +1416,7 @@ type RaiseEpochFloorRequest struct {
 
 func (x *RaiseEpochFloorRequest) Reset() {
 	*x = RaiseEpochFloorRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1428,7 @@ func (x *RaiseEpochFloorRequest) String() string {
 func (*RaiseEpochFloorRequest) ProtoMessage() {}
 
 func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1441,7 @@ func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseEpochFloorRequest.ProtoReflect.Descriptor instead.
 func (*RaiseEpochFloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaiseEpochFloorRequest) GetGroupId() uint32 {
@@ -1399,7 +1480,7 @@ type FindKeysRequest struct {
 
 func (x *FindKeysRequest) Reset() {
 	*x = FindKeysRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1492,7 @@ func (x *FindKeysRequest) String() string {
 func (*FindKeysRequest) ProtoMessage() {}
 
 func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1505,7 @@ func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FindKeysRequest) GetGroupId() uint32 {
@@ -1469,7 +1550,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1562,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1575,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindKeysResponse) GetNextKey() []byte {
@@ -1536,7 +1617,7 @@ type PurgeTenantRequest struct {
 
 func (x *PurgeTenantRequest) Reset() {
 	*x = PurgeTenantRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1629,7 @@ func (x *PurgeTenantRequest) String() string {
 func (*PurgeTenantRequest) ProtoMessage() {}
 
 func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1642,7 @@ func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeTenantRequest.ProtoReflect.Descriptor instead.
 func (*PurgeTenantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PurgeTenantRequest) GetGroupId() uint32 {
@@ -1588,7 +1669,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1681,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1694,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetUsageRequest) GetGroupId() uint32 {
@@ -1639,13 +1720,15 @@ type GetUsageResponse struct {
 	OwnedSpans []*Span `protobuf:"bytes,3,rep,name=owned_spans,json=ownedSpans,proto3" json:"owned_spans,omitempty"`
 	// One per tenant: the sum of Head.attribute_bytes.
 	AttributeBytes []uint64 `protobuf:"varint,4,rep,packed,name=attribute_bytes,json=attributeBytes,proto3" json:"attribute_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for the tenants that have history records.
+	HistoryUsages []*HistoryUsage `protobuf:"bytes,50,rep,name=history_usages,json=historyUsages,proto3" json:"history_usages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1740,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1753,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetUsageResponse) GetKeyCounts() []uint64 {
@@ -1701,6 +1784,74 @@ func (x *GetUsageResponse) GetAttributeBytes() []uint64 {
 	return nil
 }
 
+func (x *GetUsageResponse) GetHistoryUsages() []*HistoryUsage {
+	if x != nil {
+		return x.HistoryUsages
+	}
+	return nil
+}
+
+type HistoryUsage struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TenantId     uint64                 `protobuf:"fixed64,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	ChargedBytes uint64                 `protobuf:"varint,2,opt,name=charged_bytes,json=chargedBytes,proto3" json:"charged_bytes,omitempty"`
+	// The leader has recently read a value of the past, as a revert does.
+	IsBeingRead   bool `protobuf:"varint,3,opt,name=is_being_read,json=isBeingRead,proto3" json:"is_being_read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryUsage) Reset() {
+	*x = HistoryUsage{}
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryUsage) ProtoMessage() {}
+
+func (x *HistoryUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryUsage.ProtoReflect.Descriptor instead.
+func (*HistoryUsage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *HistoryUsage) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *HistoryUsage) GetChargedBytes() uint64 {
+	if x != nil {
+		return x.ChargedBytes
+	}
+	return 0
+}
+
+func (x *HistoryUsage) GetIsBeingRead() bool {
+	if x != nil {
+		return x.IsBeingRead
+	}
+	return false
+}
+
 type GetGroupStatsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -1710,7 +1861,7 @@ type GetGroupStatsRequest struct {
 
 func (x *GetGroupStatsRequest) Reset() {
 	*x = GetGroupStatsRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1873,7 @@ func (x *GetGroupStatsRequest) String() string {
 func (*GetGroupStatsRequest) ProtoMessage() {}
 
 func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1886,7 @@ func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetGroupStatsRequest) GetGroupId() uint32 {
@@ -1766,7 +1917,7 @@ type GetGroupStatsResponse struct {
 
 func (x *GetGroupStatsResponse) Reset() {
 	*x = GetGroupStatsResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1929,7 @@ func (x *GetGroupStatsResponse) String() string {
 func (*GetGroupStatsResponse) ProtoMessage() {}
 
 func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1942,7 @@ func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetGroupStatsResponse) GetKeyCount() uint64 {
@@ -1871,7 +2022,7 @@ type ClockReport struct {
 
 func (x *ClockReport) Reset() {
 	*x = ClockReport{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2034,7 @@ func (x *ClockReport) String() string {
 func (*ClockReport) ProtoMessage() {}
 
 func (x *ClockReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2047,7 @@ func (x *ClockReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReport.ProtoReflect.Descriptor instead.
 func (*ClockReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClockReport) GetStepMs() int64 {
@@ -1938,7 +2089,7 @@ type ClockOffset struct {
 
 func (x *ClockOffset) Reset() {
 	*x = ClockOffset{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2101,7 @@ func (x *ClockOffset) String() string {
 func (*ClockOffset) ProtoMessage() {}
 
 func (x *ClockOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2114,7 @@ func (x *ClockOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockOffset.ProtoReflect.Descriptor instead.
 func (*ClockOffset) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClockOffset) GetNodeId() uint32 {
@@ -1991,7 +2142,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2154,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2167,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmTimeRequest) GetGroupId() uint32 {
@@ -2101,7 +2252,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12$\n" +
 	"\x0elatest_time_ms\x18- \x01(\x03R\flatestTimeMs\x122\n" +
-	"\bposition\x18< \x01(\v2\x16.certkv.CommitPositionR\bposition\"\xb5\x02\n" +
+	"\bposition\x18< \x01(\v2\x16.certkv.CommitPositionR\bposition\"\xcf\x02\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2110,9 +2261,10 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x0econfirmed_term\x18\x05 \x01(\x04R\rconfirmedTerm\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x12\n" +
-	"\x04hash\x18\x0e \x01(\fR\x04hash\x124\n" +
+	"\x04hash\x18\x0e \x01(\fR\x04hash\x12\x18\n" +
+	"\bas_of_ms\x182 \x01(\x03R\x06asOfMs\x124\n" +
 	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x129\n" +
-	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"\xc4\x01\n" +
+	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"\x85\x02\n" +
 	"\x10ListKeysResponse\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1d\n" +
 	"\n" +
@@ -2120,7 +2272,13 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\rmatching_head\x18\x0e \x01(\fR\fmatchingHead\x123\n" +
 	"\x0esearched_spans\x18\x0f \x03(\v2\f.certkv.SpanR\rsearchedSpans\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\r \x01(\x03R\telapsedMs\".\n" +
+	"elapsed_ms\x18\r \x01(\x03R\telapsedMs\x12?\n" +
+	"\x0fhistory_refusal\x182 \x01(\v2\x16.certkv.HistoryRefusalR\x0ehistoryRefusal\"\x81\x01\n" +
+	"\x0eHistoryRefusal\x12*\n" +
+	"\x11complete_since_ms\x18\x01 \x01(\x03R\x0fcompleteSinceMs\x12$\n" +
+	"\x0elatest_time_ms\x18\x02 \x01(\x03R\flatestTimeMs\x12\x1d\n" +
+	"\n" +
+	"is_unowned\x18\x03 \x01(\bR\tisUnowned\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\xec\x01\n" +
@@ -2166,7 +2324,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x0fGetUsageRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
-	"tenant_ids\x18\x02 \x03(\x06R\ttenantIds\"\xaa\x01\n" +
+	"tenant_ids\x18\x02 \x03(\x06R\ttenantIds\"\xe7\x01\n" +
 	"\x10GetUsageResponse\x12\x1d\n" +
 	"\n" +
 	"key_counts\x18\x01 \x03(\x04R\tkeyCounts\x12\x1f\n" +
@@ -2174,7 +2332,12 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"valueBytes\x12-\n" +
 	"\vowned_spans\x18\x03 \x03(\v2\f.certkv.SpanR\n" +
 	"ownedSpans\x12'\n" +
-	"\x0fattribute_bytes\x18\x04 \x03(\x04R\x0eattributeBytes\"1\n" +
+	"\x0fattribute_bytes\x18\x04 \x03(\x04R\x0eattributeBytes\x12;\n" +
+	"\x0ehistory_usages\x182 \x03(\v2\x14.certkv.HistoryUsageR\rhistoryUsages\"t\n" +
+	"\fHistoryUsage\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12#\n" +
+	"\rcharged_bytes\x18\x02 \x01(\x04R\fchargedBytes\x12\"\n" +
+	"\ris_being_read\x18\x03 \x01(\bR\visBeingRead\"1\n" +
 	"\x14GetGroupStatsRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\"\xe9\x02\n" +
 	"\x15GetGroupStatsResponse\x12\x1b\n" +
@@ -2232,7 +2395,7 @@ func file_internal_cluster_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(WriteStatus)(0),               // 0: certkv.WriteStatus
 	(*Head)(nil),                   // 1: certkv.Head
@@ -2246,41 +2409,45 @@ var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(*CommitResponse)(nil),         // 9: certkv.CommitResponse
 	(*ListKeysRequest)(nil),        // 10: certkv.ListKeysRequest
 	(*ListKeysResponse)(nil),       // 11: certkv.ListKeysResponse
-	(*Span)(nil),                   // 12: certkv.Span
-	(*ListReferencesRequest)(nil),  // 13: certkv.ListReferencesRequest
-	(*ListReferencesResponse)(nil), // 14: certkv.ListReferencesResponse
-	(*RaiseEpochFloorRequest)(nil), // 15: certkv.RaiseEpochFloorRequest
-	(*FindKeysRequest)(nil),        // 16: certkv.FindKeysRequest
-	(*FindKeysResponse)(nil),       // 17: certkv.FindKeysResponse
-	(*PurgeTenantRequest)(nil),     // 18: certkv.PurgeTenantRequest
-	(*GetUsageRequest)(nil),        // 19: certkv.GetUsageRequest
-	(*GetUsageResponse)(nil),       // 20: certkv.GetUsageResponse
-	(*GetGroupStatsRequest)(nil),   // 21: certkv.GetGroupStatsRequest
-	(*GetGroupStatsResponse)(nil),  // 22: certkv.GetGroupStatsResponse
-	(*ClockReport)(nil),            // 23: certkv.ClockReport
-	(*ClockOffset)(nil),            // 24: certkv.ClockOffset
-	(*ConfirmTimeRequest)(nil),     // 25: certkv.ConfirmTimeRequest
-	(*CommitPosition)(nil),         // 26: certkv.CommitPosition
+	(*HistoryRefusal)(nil),         // 12: certkv.HistoryRefusal
+	(*Span)(nil),                   // 13: certkv.Span
+	(*ListReferencesRequest)(nil),  // 14: certkv.ListReferencesRequest
+	(*ListReferencesResponse)(nil), // 15: certkv.ListReferencesResponse
+	(*RaiseEpochFloorRequest)(nil), // 16: certkv.RaiseEpochFloorRequest
+	(*FindKeysRequest)(nil),        // 17: certkv.FindKeysRequest
+	(*FindKeysResponse)(nil),       // 18: certkv.FindKeysResponse
+	(*PurgeTenantRequest)(nil),     // 19: certkv.PurgeTenantRequest
+	(*GetUsageRequest)(nil),        // 20: certkv.GetUsageRequest
+	(*GetUsageResponse)(nil),       // 21: certkv.GetUsageResponse
+	(*HistoryUsage)(nil),           // 22: certkv.HistoryUsage
+	(*GetGroupStatsRequest)(nil),   // 23: certkv.GetGroupStatsRequest
+	(*GetGroupStatsResponse)(nil),  // 24: certkv.GetGroupStatsResponse
+	(*ClockReport)(nil),            // 25: certkv.ClockReport
+	(*ClockOffset)(nil),            // 26: certkv.ClockOffset
+	(*ConfirmTimeRequest)(nil),     // 27: certkv.ConfirmTimeRequest
+	(*CommitPosition)(nil),         // 28: certkv.CommitPosition
 }
 var file_internal_cluster_wire_index_proto_depIdxs = []int32{
-	26, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
+	28, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
 	7,  // 1: certkv.LookupRequest.gateway_clock:type_name -> certkv.GatewayClock
 	4,  // 2: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
 	0,  // 3: certkv.WriteResult.status:type_name -> certkv.WriteStatus
 	8,  // 4: certkv.CommitResponse.results:type_name -> certkv.WriteResult
-	26, // 5: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
-	26, // 6: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
+	28, // 5: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
+	28, // 6: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
 	7,  // 7: certkv.ListKeysRequest.gateway_clock:type_name -> certkv.GatewayClock
-	12, // 8: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
-	12, // 9: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
-	12, // 10: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
-	23, // 11: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
-	24, // 12: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 8: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
+	12, // 9: certkv.ListKeysResponse.history_refusal:type_name -> certkv.HistoryRefusal
+	13, // 10: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
+	13, // 11: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
+	22, // 12: certkv.GetUsageResponse.history_usages:type_name -> certkv.HistoryUsage
+	25, // 13: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
+	26, // 14: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_proto_init() }
@@ -2295,7 +2462,7 @@ func file_internal_cluster_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_index_proto_rawDesc), len(file_internal_cluster_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,9 +59,15 @@ type IndexEntry struct {
 	IsSuspension     bool                `protobuf:"varint,14,opt,name=is_suspension,json=isSuspension,proto3" json:"is_suspension,omitempty"`
 	Repair           *RepairGroupRequest `protobuf:"bytes,15,opt,name=repair,proto3" json:"repair,omitempty"`
 	// From feature level 3 on.
-	MigrationStep *MigrationStep `protobuf:"bytes,30,opt,name=migration_step,json=migrationStep,proto3" json:"migration_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MigrationStep   *MigrationStep     `protobuf:"bytes,30,opt,name=migration_step,json=migrationStep,proto3" json:"migration_step,omitempty"`
+	HistorySettings *SetHistoryRequest `protobuf:"bytes,50,opt,name=history_settings,json=historySettings,proto3" json:"history_settings,omitempty"`
+	// With or without sweep_keys. Each is removed if it is purged, or older than its range or its tenant's period.
+	// They have no replaced_head.
+	SweepRecords []*HistoryRecord `protobuf:"bytes,51,rep,name=sweep_records,json=sweepRecords,proto3" json:"sweep_records,omitempty"`
+	// The records of these tenants are removed at any age.
+	OverQuotaTenantIds []uint64 `protobuf:"fixed64,52,rep,packed,name=over_quota_tenant_ids,json=overQuotaTenantIds,proto3" json:"over_quota_tenant_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *IndexEntry) Reset() {
@@ -237,6 +243,27 @@ func (x *IndexEntry) GetRepair() *RepairGroupRequest {
 func (x *IndexEntry) GetMigrationStep() *MigrationStep {
 	if x != nil {
 		return x.MigrationStep
+	}
+	return nil
+}
+
+func (x *IndexEntry) GetHistorySettings() *SetHistoryRequest {
+	if x != nil {
+		return x.HistorySettings
+	}
+	return nil
+}
+
+func (x *IndexEntry) GetSweepRecords() []*HistoryRecord {
+	if x != nil {
+		return x.SweepRecords
+	}
+	return nil
+}
+
+func (x *IndexEntry) GetOverQuotaTenantIds() []uint64 {
+	if x != nil {
+		return x.OverQuotaTenantIds
 	}
 	return nil
 }
@@ -554,8 +581,10 @@ type Ownership struct {
 	Migration *Migration `protobuf:"bytes,10,opt,name=migration,proto3" json:"migration,omitempty"`
 	// The body.FingerprintKey of compact references and hints, from feature level 3 on. It never changes.
 	FingerprintKey []byte `protobuf:"bytes,11,opt,name=fingerprint_key,json=fingerprintKey,proto3" json:"fingerprint_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After group time has gone back: history records up to this time may remain.
+	RewoundHistoryMs int64 `protobuf:"varint,50,opt,name=rewound_history_ms,json=rewoundHistoryMs,proto3" json:"rewound_history_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ownership) Reset() {
@@ -651,6 +680,13 @@ func (x *Ownership) GetFingerprintKey() []byte {
 	return nil
 }
 
+func (x *Ownership) GetRewoundHistoryMs() int64 {
+	if x != nil {
+		return x.RewoundHistoryMs
+	}
+	return 0
+}
+
 // The group executes no write in span whose deadline_routes_epoch is below routes_epoch.
 type ImportRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -708,7 +744,7 @@ var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a#internal/cluster/wire/command.proto\x1a!internal/cluster/wire/index.proto\x1a(internal/cluster/wire/index_legacy.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\x89\a\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a#internal/cluster/wire/command.proto\x1a!internal/cluster/wire/index.proto\x1a(internal/cluster/wire/index_legacy.proto\x1a'internal/cluster/wire/key_history.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xbe\b\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -736,7 +772,10 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\rinitial_spans\x18\t \x03(\v2\f.certkv.SpanR\finitialSpans\x12#\n" +
 	"\ris_suspension\x18\x0e \x01(\bR\fisSuspension\x122\n" +
 	"\x06repair\x18\x0f \x01(\v2\x1a.certkv.RepairGroupRequestR\x06repair\x12<\n" +
-	"\x0emigration_step\x18\x1e \x01(\v2\x15.certkv.MigrationStepR\rmigrationStep\"R\n" +
+	"\x0emigration_step\x18\x1e \x01(\v2\x15.certkv.MigrationStepR\rmigrationStep\x12D\n" +
+	"\x10history_settings\x182 \x01(\v2\x19.certkv.SetHistoryRequestR\x0fhistorySettings\x12:\n" +
+	"\rsweep_records\x183 \x03(\v2\x15.certkv.HistoryRecordR\fsweepRecords\x121\n" +
+	"\x15over_quota_tenant_ids\x184 \x03(\x06R\x12overQuotaTenantIds\"R\n" +
 	"\rMigrationStep\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12-\n" +
 	"\bprogress\x18\x02 \x01(\v2\x11.certkv.MigrationR\bprogress\"R\n" +
@@ -758,7 +797,7 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
 	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\x12'\n" +
 	"\x0fis_contradicted\x18U \x01(\bR\x0eisContradicted\x12'\n" +
-	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\x90\x03\n" +
+	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\xbe\x03\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +
@@ -769,7 +808,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x12routes_epoch_floor\x18r \x01(\x04R\x10routesEpochFloor\x12/\n" +
 	"\tmigration\x18\n" +
 	" \x01(\v2\x11.certkv.MigrationR\tmigration\x12'\n" +
-	"\x0ffingerprint_key\x18\v \x01(\fR\x0efingerprintKey\"S\n" +
+	"\x0ffingerprint_key\x18\v \x01(\fR\x0efingerprintKey\x12,\n" +
+	"\x12rewound_history_ms\x182 \x01(\x03R\x10rewoundHistoryMs\"S\n" +
 	"\fImportRecord\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12!\n" +
 	"\froutes_epoch\x18\x02 \x01(\x04R\vroutesEpochB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
@@ -800,9 +840,11 @@ var file_internal_cluster_wire_index_log_proto_goTypes = []any{
 	(*StepMoveRequest)(nil),    // 9: certkv.StepMoveRequest
 	(*Span)(nil),               // 10: certkv.Span
 	(*RepairGroupRequest)(nil), // 11: certkv.RepairGroupRequest
-	(*ClockOffset)(nil),        // 12: certkv.ClockOffset
-	(*MoveProgress)(nil),       // 13: certkv.MoveProgress
-	(*RecoveryState)(nil),      // 14: certkv.RecoveryState
+	(*SetHistoryRequest)(nil),  // 12: certkv.SetHistoryRequest
+	(*HistoryRecord)(nil),      // 13: certkv.HistoryRecord
+	(*ClockOffset)(nil),        // 14: certkv.ClockOffset
+	(*MoveProgress)(nil),       // 15: certkv.MoveProgress
+	(*RecoveryState)(nil),      // 16: certkv.RecoveryState
 }
 var file_internal_cluster_wire_index_log_proto_depIdxs = []int32{
 	3,  // 0: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
@@ -812,20 +854,22 @@ var file_internal_cluster_wire_index_log_proto_depIdxs = []int32{
 	10, // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
 	11, // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
 	1,  // 6: certkv.IndexEntry.migration_step:type_name -> certkv.MigrationStep
-	2,  // 7: certkv.MigrationStep.progress:type_name -> certkv.Migration
-	4,  // 8: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
-	12, // 9: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
-	10, // 10: certkv.Ownership.spans:type_name -> certkv.Span
-	13, // 11: certkv.Ownership.move:type_name -> certkv.MoveProgress
-	14, // 12: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
-	6,  // 13: certkv.Ownership.imports:type_name -> certkv.ImportRecord
-	2,  // 14: certkv.Ownership.migration:type_name -> certkv.Migration
-	10, // 15: certkv.ImportRecord.span:type_name -> certkv.Span
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 7: certkv.IndexEntry.history_settings:type_name -> certkv.SetHistoryRequest
+	13, // 8: certkv.IndexEntry.sweep_records:type_name -> certkv.HistoryRecord
+	2,  // 9: certkv.MigrationStep.progress:type_name -> certkv.Migration
+	4,  // 10: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
+	14, // 11: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
+	10, // 12: certkv.Ownership.spans:type_name -> certkv.Span
+	15, // 13: certkv.Ownership.move:type_name -> certkv.MoveProgress
+	16, // 14: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
+	6,  // 15: certkv.Ownership.imports:type_name -> certkv.ImportRecord
+	2,  // 16: certkv.Ownership.migration:type_name -> certkv.Migration
+	10, // 17: certkv.ImportRecord.span:type_name -> certkv.Span
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_log_proto_init() }
@@ -836,6 +880,7 @@ func file_internal_cluster_wire_index_log_proto_init() {
 	file_internal_cluster_wire_command_proto_init()
 	file_internal_cluster_wire_index_proto_init()
 	file_internal_cluster_wire_index_legacy_proto_init()
+	file_internal_cluster_wire_key_history_proto_init()
 	file_internal_cluster_wire_move_proto_init()
 	file_internal_cluster_wire_recovery_proto_init()
 	type x struct{}

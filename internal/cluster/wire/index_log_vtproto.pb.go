@@ -40,6 +40,7 @@ func (m *IndexEntry) CloneVT() *IndexEntry {
 	r.IsSuspension = m.IsSuspension
 	r.Repair = m.Repair.CloneVT()
 	r.MigrationStep = m.MigrationStep.CloneVT()
+	r.HistorySettings = m.HistorySettings.CloneVT()
 	if rhs := m.FingerprintKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -88,6 +89,18 @@ func (m *IndexEntry) CloneVT() *IndexEntry {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.InitialSpans = tmpContainer
+	}
+	if rhs := m.SweepRecords; rhs != nil {
+		tmpContainer := make([]*HistoryRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SweepRecords = tmpContainer
+	}
+	if rhs := m.OverQuotaTenantIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OverQuotaTenantIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -214,6 +227,7 @@ func (m *Ownership) CloneVT() *Ownership {
 	r.FeatureLevel = m.FeatureLevel
 	r.RoutesEpochFloor = m.RoutesEpochFloor
 	r.Migration = m.Migration.CloneVT()
+	r.RewoundHistoryMs = m.RewoundHistoryMs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -390,6 +404,35 @@ func (this *IndexEntry) EqualVT(that *IndexEntry) bool {
 	}
 	if string(this.FingerprintKey) != string(that.FingerprintKey) {
 		return false
+	}
+	if !this.HistorySettings.EqualVT(that.HistorySettings) {
+		return false
+	}
+	if len(this.SweepRecords) != len(that.SweepRecords) {
+		return false
+	}
+	for i, vx := range this.SweepRecords {
+		vy := that.SweepRecords[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &HistoryRecord{}
+			}
+			if q == nil {
+				q = &HistoryRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.OverQuotaTenantIds) != len(that.OverQuotaTenantIds) {
+		return false
+	}
+	for i, vx := range this.OverQuotaTenantIds {
+		vy := that.OverQuotaTenantIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -583,6 +626,9 @@ func (this *Ownership) EqualVT(that *Ownership) bool {
 	if string(this.FingerprintKey) != string(that.FingerprintKey) {
 		return false
 	}
+	if this.RewoundHistoryMs != that.RewoundHistoryMs {
+		return false
+	}
 	if len(this.Imports) != len(that.Imports) {
 		return false
 	}
@@ -664,6 +710,43 @@ func (m *IndexEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OverQuotaTenantIds) > 0 {
+		for iNdEx := len(m.OverQuotaTenantIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OverQuotaTenantIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OverQuotaTenantIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
+	if len(m.SweepRecords) > 0 {
+		for iNdEx := len(m.SweepRecords) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SweepRecords[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if m.HistorySettings != nil {
+		size, err := m.HistorySettings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.FingerprintKey) > 0 {
 		i -= len(m.FingerprintKey)
@@ -1199,6 +1282,13 @@ func (m *Ownership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
+	if m.RewoundHistoryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewoundHistoryMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.FingerprintKey) > 0 {
 		i -= len(m.FingerprintKey)
 		copy(dAtA[i:], m.FingerprintKey)
@@ -1335,6 +1425,11 @@ func (m *IndexEntry) ResetVT() {
 		}
 		f5 := m.Commands[:0]
 		f6 := m.FingerprintKey[:0]
+		for _, mm := range m.SweepRecords {
+			mm.Reset()
+		}
+		f7 := m.SweepRecords[:0]
+		f8 := m.OverQuotaTenantIds[:0]
 		m.Reset()
 		m.PreviousHeads = f0
 		m.Writes = f1
@@ -1343,6 +1438,8 @@ func (m *IndexEntry) ResetVT() {
 		m.InitialSpans = f4
 		m.Commands = f5
 		m.FingerprintKey = f6
+		m.SweepRecords = f7
+		m.OverQuotaTenantIds = f8
 	}
 }
 func (m *IndexEntry) ReturnToVTPool() {
@@ -1442,6 +1539,19 @@ func (m *IndexEntry) SizeVT() (n int) {
 	l = len(m.FingerprintKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HistorySettings != nil {
+		l = m.HistorySettings.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.SweepRecords) > 0 {
+		for _, e := range m.SweepRecords {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OverQuotaTenantIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OverQuotaTenantIds)*8)) + len(m.OverQuotaTenantIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1584,6 +1694,9 @@ func (m *Ownership) SizeVT() (n int) {
 	l = len(m.FingerprintKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RewoundHistoryMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RewoundHistoryMs))
 	}
 	if len(m.Imports) > 0 {
 		for _, e := range m.Imports {
@@ -2261,6 +2374,135 @@ func (m *IndexEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.FingerprintKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySettings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HistorySettings == nil {
+				m.HistorySettings = &SetHistoryRequest{}
+			}
+			if err := m.HistorySettings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweepRecords", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.SweepRecords) == cap(m.SweepRecords) {
+				m.SweepRecords = append(m.SweepRecords, &HistoryRecord{})
+			} else {
+				m.SweepRecords = m.SweepRecords[:len(m.SweepRecords)+1]
+				if m.SweepRecords[len(m.SweepRecords)-1] == nil {
+					m.SweepRecords[len(m.SweepRecords)-1] = &HistoryRecord{}
+				}
+			}
+			if err := m.SweepRecords[len(m.SweepRecords)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 52:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OverQuotaTenantIds = append(m.OverQuotaTenantIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OverQuotaTenantIds) == 0 && cap(m.OverQuotaTenantIds) < elementCount {
+					m.OverQuotaTenantIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OverQuotaTenantIds = append(m.OverQuotaTenantIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverQuotaTenantIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3232,6 +3474,25 @@ func (m *Ownership) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.FingerprintKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewoundHistoryMs", wireType)
+			}
+			m.RewoundHistoryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewoundHistoryMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 113:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Imports", wireType)
@@ -4062,6 +4323,135 @@ func (m *IndexEntry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.FingerprintKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySettings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HistorySettings == nil {
+				m.HistorySettings = &SetHistoryRequest{}
+			}
+			if err := m.HistorySettings.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweepRecords", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if len(m.SweepRecords) == cap(m.SweepRecords) {
+				m.SweepRecords = append(m.SweepRecords, &HistoryRecord{})
+			} else {
+				m.SweepRecords = m.SweepRecords[:len(m.SweepRecords)+1]
+				if m.SweepRecords[len(m.SweepRecords)-1] == nil {
+					m.SweepRecords[len(m.SweepRecords)-1] = &HistoryRecord{}
+				}
+			}
+			if err := m.SweepRecords[len(m.SweepRecords)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 52:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OverQuotaTenantIds = append(m.OverQuotaTenantIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OverQuotaTenantIds) == 0 && cap(m.OverQuotaTenantIds) < elementCount {
+					m.OverQuotaTenantIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OverQuotaTenantIds = append(m.OverQuotaTenantIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverQuotaTenantIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5026,6 +5416,25 @@ func (m *Ownership) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.FingerprintKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewoundHistoryMs", wireType)
+			}
+			m.RewoundHistoryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewoundHistoryMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 113:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Imports", wireType)

@@ -116,7 +116,9 @@ type MoveProgress struct {
 	// Source: group time at the release. It is 0 in format 1.
 	ReleasedAtMs int64 `protobuf:"varint,20,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
 	// Source: from the step that released the span.
-	RouteChange   *RouteChange `protobuf:"bytes,40,opt,name=route_change,json=routeChange,proto3" json:"route_change,omitempty"`
+	RouteChange *RouteChange `protobuf:"bytes,40,opt,name=route_change,json=routeChange,proto3" json:"route_change,omitempty"`
+	// Some keys of span have a history. From feature level 3 on.
+	HasHistory    bool `protobuf:"varint,50,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *MoveProgress) GetRouteChange() *RouteChange {
 		return x.RouteChange
 	}
 	return nil
+}
+
+func (x *MoveProgress) GetHasHistory() bool {
+	if x != nil {
+		return x.HasHistory
+	}
+	return false
 }
 
 // What a release changes in the routes of one epoch.
@@ -398,6 +407,9 @@ type MoveChunk struct {
 	// The snapshot that the chunk was read from.
 	AppliedIndex   uint64 `protobuf:"varint,12,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	ExporterNodeId uint32 `protobuf:"varint,13,opt,name=exporter_node_id,json=exporterNodeId,proto3" json:"exporter_node_id,omitempty"`
+	// From feature level 3 on. All histories, which are clipped to the span, precede the first head and the first record.
+	Histories      []*TenantHistory `protobuf:"bytes,50,rep,name=histories,proto3" json:"histories,omitempty"`
+	HistoryRecords []*HistoryRecord `protobuf:"bytes,51,rep,name=history_records,json=historyRecords,proto3" json:"history_records,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -507,6 +519,20 @@ func (x *MoveChunk) GetExporterNodeId() uint32 {
 		return x.ExporterNodeId
 	}
 	return 0
+}
+
+func (x *MoveChunk) GetHistories() []*TenantHistory {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+func (x *MoveChunk) GetHistoryRecords() []*HistoryRecord {
+	if x != nil {
+		return x.HistoryRecords
+	}
+	return nil
 }
 
 // Compares a chunk with a second replica of the source.
@@ -1118,14 +1144,16 @@ var File_internal_cluster_wire_move_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\n" +
-	" internal/cluster/wire/move.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\"\xe7\x01\n" +
+	" internal/cluster/wire/move.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a'internal/cluster/wire/key_history.proto\"\x88\x02\n" +
 	"\fMoveProgress\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.certkv.SpanR\x04span\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.certkv.MovePhaseR\x05phase\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12$\n" +
 	"\x0ereleased_at_ms\x18\x14 \x01(\x03R\freleasedAtMs\x126\n" +
-	"\froute_change\x18( \x01(\v2\x13.certkv.RouteChangeR\vrouteChange\"X\n" +
+	"\froute_change\x18( \x01(\v2\x13.certkv.RouteChangeR\vrouteChange\x12\x1f\n" +
+	"\vhas_history\x182 \x01(\bR\n" +
+	"hasHistory\"X\n" +
 	"\vRouteChange\x12!\n" +
 	"\froutes_epoch\x18\x01 \x01(\x04R\vroutesEpoch\x12&\n" +
 	"\x0ftarget_group_id\x18\x02 \x01(\rR\rtargetGroupId\"U\n" +
@@ -1138,7 +1166,7 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
 	"epochFloor\x12%\n" +
 	"\x0etombstone_runs\x18\x05 \x03(\x04R\rtombstoneRuns\x12!\n" +
-	"\froutes_epoch\x18q \x01(\x04R\vroutesEpochJ\x04\b\x04\x10\x05\"\xcc\x02\n" +
+	"\froutes_epoch\x18q \x01(\x04R\vroutesEpochJ\x04\b\x04\x10\x05\"\xc1\x03\n" +
 	"\tMoveChunk\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
@@ -1153,7 +1181,9 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"elapsed_ms\x18\b \x01(\x03R\telapsedMs\x12\x17\n" +
 	"\atime_ms\x18\t \x01(\x03R\x06timeMs\x12#\n" +
 	"\rapplied_index\x18\f \x01(\x04R\fappliedIndex\x12(\n" +
-	"\x10exporter_node_id\x18\r \x01(\rR\x0eexporterNodeId\"q\n" +
+	"\x10exporter_node_id\x18\r \x01(\rR\x0eexporterNodeId\x123\n" +
+	"\thistories\x182 \x03(\v2\x15.certkv.TenantHistoryR\thistories\x12>\n" +
+	"\x0fhistory_records\x183 \x03(\v2\x15.certkv.HistoryRecordR\x0ehistoryRecords\"q\n" +
 	"\x13VerifyExportRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12'\n" +
@@ -1250,31 +1280,35 @@ var file_internal_cluster_wire_move_proto_goTypes = []any{
 	(*MoveRecord)(nil),            // 12: certkv.MoveRecord
 	(*StrayHeads)(nil),            // 13: certkv.StrayHeads
 	(*Span)(nil),                  // 14: certkv.Span
+	(*TenantHistory)(nil),         // 15: certkv.TenantHistory
+	(*HistoryRecord)(nil),         // 16: certkv.HistoryRecord
 }
 var file_internal_cluster_wire_move_proto_depIdxs = []int32{
 	14, // 0: certkv.MoveProgress.span:type_name -> certkv.Span
 	0,  // 1: certkv.MoveProgress.phase:type_name -> certkv.MovePhase
 	2,  // 2: certkv.MoveProgress.route_change:type_name -> certkv.RouteChange
-	5,  // 3: certkv.VerifyExportRequest.chunk:type_name -> certkv.MoveChunk
-	14, // 4: certkv.StepMoveRequest.span:type_name -> certkv.Span
-	0,  // 5: certkv.StepMoveRequest.phase:type_name -> certkv.MovePhase
-	5,  // 6: certkv.StepMoveRequest.chunk:type_name -> certkv.MoveChunk
-	4,  // 7: certkv.StepMoveRequest.handover:type_name -> certkv.Handover
-	2,  // 8: certkv.StepMoveRequest.route_change:type_name -> certkv.RouteChange
-	1,  // 9: certkv.StepMoveResponse.progress:type_name -> certkv.MoveProgress
-	4,  // 10: certkv.StepMoveResponse.handover:type_name -> certkv.Handover
-	14, // 11: certkv.SuggestSpanRequest.bounds:type_name -> certkv.Span
-	14, // 12: certkv.SuggestSpanResponse.span:type_name -> certkv.Span
-	14, // 13: certkv.MoveRecord.span:type_name -> certkv.Span
-	14, // 14: certkv.MoveRecord.unowned_spans:type_name -> certkv.Span
-	13, // 15: certkv.MoveRecord.stray_heads:type_name -> certkv.StrayHeads
-	12, // 16: certkv.MoveRecord.interrupted_move:type_name -> certkv.MoveRecord
-	14, // 17: certkv.StrayHeads.spans:type_name -> certkv.Span
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 3: certkv.MoveChunk.histories:type_name -> certkv.TenantHistory
+	16, // 4: certkv.MoveChunk.history_records:type_name -> certkv.HistoryRecord
+	5,  // 5: certkv.VerifyExportRequest.chunk:type_name -> certkv.MoveChunk
+	14, // 6: certkv.StepMoveRequest.span:type_name -> certkv.Span
+	0,  // 7: certkv.StepMoveRequest.phase:type_name -> certkv.MovePhase
+	5,  // 8: certkv.StepMoveRequest.chunk:type_name -> certkv.MoveChunk
+	4,  // 9: certkv.StepMoveRequest.handover:type_name -> certkv.Handover
+	2,  // 10: certkv.StepMoveRequest.route_change:type_name -> certkv.RouteChange
+	1,  // 11: certkv.StepMoveResponse.progress:type_name -> certkv.MoveProgress
+	4,  // 12: certkv.StepMoveResponse.handover:type_name -> certkv.Handover
+	14, // 13: certkv.SuggestSpanRequest.bounds:type_name -> certkv.Span
+	14, // 14: certkv.SuggestSpanResponse.span:type_name -> certkv.Span
+	14, // 15: certkv.MoveRecord.span:type_name -> certkv.Span
+	14, // 16: certkv.MoveRecord.unowned_spans:type_name -> certkv.Span
+	13, // 17: certkv.MoveRecord.stray_heads:type_name -> certkv.StrayHeads
+	12, // 18: certkv.MoveRecord.interrupted_move:type_name -> certkv.MoveRecord
+	14, // 19: certkv.StrayHeads.spans:type_name -> certkv.Span
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_move_proto_init() }
@@ -1283,6 +1317,7 @@ func file_internal_cluster_wire_move_proto_init() {
 		return
 	}
 	file_internal_cluster_wire_index_proto_init()
+	file_internal_cluster_wire_key_history_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
