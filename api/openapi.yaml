@@ -1395,6 +1395,7 @@ components:
         is_rate_limit_cluster_wide: {type: boolean, description: "requests_per_second applies to all gateways together, not to each."}
         quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
         is_over_quota: {type: boolean}
+        has_atomic_writes: {type: boolean}
         usage: {$ref: "#/components/schemas/Usage"}
         retention_remaining: {$ref: "#/components/schemas/Duration"}
     Usage:
@@ -1439,6 +1440,9 @@ components:
         requests_per_second: {type: integer, format: int64, description: "0 means unlimited."}
         is_rate_limit_cluster_wide: {type: boolean, description: "requests_per_second applies to all gateways together, not to each."}
         quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
+        has_atomic_writes:
+          type: boolean
+          description: Keeps the tenant in one index group. A move of the tenant without a group_id waits until one group owns it.
     CreateTokenRequest:
       type: object
       properties:
@@ -1599,10 +1603,9 @@ components:
         group_id: {type: integer, format: int64}
     MoveRangeRequest:
       type: object
-      required: [group_id]
       properties:
         tenant: {type: string, description: "With it, start and end are this tenant's keys; without, they are hexadecimal as in Range."}
         start: {type: string}
         end: {type: string, description: "Exclusive; empty means the end of the tenant."}
         accept_loss: {type: boolean, description: "Moves only the keys that no group owns after a loss of log entries. They start absent."}
-        group_id: {type: integer, format: int64}
+        group_id: {type: integer, format: int64, description: "Optional only for a tenant with atomic writes: the group of its first key."}

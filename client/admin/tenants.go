@@ -2,8 +2,11 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
+
+	"github.com/corvane/certkv/client"
 )
 
 func buildTenantPath(name string) string { return "/tenants/" + url.PathEscape(name) }
@@ -24,8 +27,16 @@ func (c *Client) GetTenant(ctx context.Context, name string) (*Tenant, error) {
 }
 
 // UpdateTenant changes the limits that request names.
+// If it enables atomic writes, it returns once one index group owns the tenant.
 func (c *Client) UpdateTenant(ctx context.Context, name string, request UpdateTenantRequest) (*Tenant, error) {
-	return call[Tenant](ctx, c, route{method: http.MethodPatch, path: buildTenantPath(name)}, request)
+	tenant, err := call[Tenant](ctx, c, route{method: http.MethodPatch, path: buildTenantPath(name)}, request)
+	if err != nil || request.HasAtomicWrites == nil || !*request.HasAtomicWrites {
+		return tenant, err
+	}
+	if err := c.MoveRange(ctx, MoveRangeRequest{Tenant: name}); err != nil {
+		return nil, fmt.Errorf("%w: atomic writes are enabled, but may get 503 until the cluster has moved the tenant to one index group: %s", client.ErrOutcomeUnknown, err.Error())
+	}
+	return tenant, nil
 }
 
 // DeleteTenant disables a tenant. Its data is purged after the retention period.

@@ -216,6 +216,8 @@ type Tenant struct {
 	IsOverQuota       bool    `json:"is_over_quota"`
 	// IsRateLimitClusterWide applies RequestsPerSecond to all gateways together, not to each.
 	IsRateLimitClusterWide bool `json:"is_rate_limit_cluster_wide"`
+	// HasAtomicWrites keeps the tenant in one index group, and permits POST /v1/atomic.
+	HasAtomicWrites bool `json:"has_atomic_writes"`
 	// Usage is set only by GET /tenants/{name}, and only if every index group answered.
 	Usage *Usage `json:"usage,omitempty"`
 	// RetentionRemaining is the time until a deleted tenant's data is purged.
@@ -238,6 +240,7 @@ type UpdateTenantRequest struct {
 	Title                  *string `json:"title,omitempty"`
 	RequestsPerSecond      *uint32 `json:"requests_per_second,omitempty"`
 	IsRateLimitClusterWide *bool   `json:"is_rate_limit_cluster_wide,omitempty"`
+	HasAtomicWrites        *bool   `json:"has_atomic_writes,omitempty"`
 	QuotaBytes             *uint64 `json:"quota_bytes,omitempty"`
 }
 
@@ -370,9 +373,10 @@ type Range struct {
 // the keys from Start up to End, which one group must own. With Tenant, they are that tenant's keys, and
 // an empty End is the end of the tenant. Without, they are index keys in hexadecimal, as in Range.
 type MoveRangeRequest struct {
-	Tenant  string `json:"tenant,omitempty"`
-	Start   string `json:"start"`
-	End     string `json:"end"`
+	Tenant string `json:"tenant,omitempty"`
+	Start  string `json:"start"`
+	End    string `json:"end"`
+	// GroupID may be 0 for a Tenant with atomic writes, and then is the group of its first key.
 	GroupID uint32 `json:"group_id"`
 	// AcceptLoss moves only the keys that no group owns after a loss of log entries. They start absent.
 	AcceptLoss bool `json:"accept_loss,omitempty"`

@@ -34,7 +34,7 @@ func newTenantsCommand() *cobra.Command {
 
 func newTenantSetCommand() *cobra.Command {
 	var requestsPerSecond uint32
-	var isClusterWide bool
+	var isClusterWide, hasAtomicWrites bool
 	var quota byteSize
 	var title string
 	command := newAdminCommand("set NAME", "Change a tenant's limits or title", expectArguments(1, 1), func(call *adminCall) error {
@@ -43,13 +43,15 @@ func newTenantSetCommand() *cobra.Command {
 			IsRateLimitClusterWide: selectIfChanged(call.command, "cluster-wide", isClusterWide),
 			QuotaBytes:             selectIfChanged(call.command, "quota", uint64(quota)),
 			Title:                  selectIfChanged(call.command, "title", title),
+			HasAtomicWrites:        selectIfChanged(call.command, "atomic-writes", hasAtomicWrites),
 		}))
 	})
 	command.Flags().Uint32Var(&requestsPerSecond, "rate-limit", 0, "requests per second; 0 means unlimited")
 	command.Flags().BoolVar(&isClusterWide, "cluster-wide", false, "apply the rate limit to all gateways together, not to each")
 	command.Flags().Var(&quota, "quota", "total size of keys, values and metadata, such as 10GiB; 0 means unlimited")
 	command.Flags().StringVar(&title, "title", "", "title of its Workers KV namespace")
-	command.MarkFlagsOneRequired("rate-limit", "cluster-wide", "quota", "title")
+	command.Flags().BoolVar(&hasAtomicWrites, "atomic-writes", false, "permit atomic writes of several keys, and wait until one index group owns the tenant")
+	command.MarkFlagsOneRequired("atomic-writes", "rate-limit", "cluster-wide", "quota", "title")
 	return command
 }
 

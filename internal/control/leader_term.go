@@ -52,8 +52,9 @@ func NewLeaderTerm(config TermConfig) *LeaderTerm {
 	l.Mover = rangemove.New(rangemove.Options{
 		Store: l, Groups: config.Groups, Maps: config.Maps, Clock: config.Runtime, Logger: config.Logger,
 		AdoptGroups: l.adoptGroups, StartGeneration: l.startGeneration,
-		ListGroups: func() []uint32 { return config.Maps.Get().ListIndexGroups() },
-		HasTenant:  func(tenantID uint64) bool { return l.GetState().Tenants.FindByID(tenantID) != nil },
+		ListGroups:      func() []uint32 { return config.Maps.Get().ListIndexGroups() },
+		HasTenant:       func(tenantID uint64) bool { return l.GetState().Tenants.FindByID(tenantID) != nil },
+		HasAtomicWrites: func(tenantID uint64) bool { return l.GetState().Tenants.FindByID(tenantID).GetHasAtomicWrites() },
 	})
 	return l
 }

@@ -44,6 +44,9 @@ func AddTenant(table *Table, tenant *admin.Tenant) {
 	}
 	table.AddRow("quota", formatQuota(tenant.QuotaBytes))
 	table.AddRow("rate limit", describeRateLimit(tenant))
+	if tenant.HasAtomicWrites {
+		table.AddRow("atomic writes", "enabled")
+	}
 	table.AddRow()
 	AddTokens(table, &admin.TokenList{Tokens: tenant.Tokens})
 }

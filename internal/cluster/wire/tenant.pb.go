@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -177,6 +176,8 @@ type Tenant struct {
 	// The title of its Workers KV namespace. Empty stands for the name.
 	Title           string `protobuf:"bytes,13,opt,name=title,proto3" json:"title,omitempty"`
 	ModifiedVersion uint64 `protobuf:"varint,15,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
+	// One index group owns all of its keys, or will soon. From feature level 3 on.
+	HasAtomicWrites bool `protobuf:"varint,30,opt,name=has_atomic_writes,json=hasAtomicWrites,proto3" json:"has_atomic_writes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -293,6 +294,13 @@ func (x *Tenant) GetModifiedVersion() uint64 {
 		return x.ModifiedVersion
 	}
 	return 0
+}
+
+func (x *Tenant) GetHasAtomicWrites() bool {
+	if x != nil {
+		return x.HasAtomicWrites
+	}
+	return false
 }
 
 // The tenants that changed after base_version. With base_version 0, it replaces the receiver's directory.
@@ -573,7 +581,7 @@ const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x04 \x01(\x03R\tcreatedAt\x12\x17\n" +
-	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xaa\x03\n" +
+	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xd6\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -588,7 +596,8 @@ const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"\rdeleted_at_ms\x18\b \x01(\x03R\vdeletedAtMs\x12\x14\n" +
 	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05title\x18\r \x01(\tR\x05title\x12)\n" +
-	"\x10modified_version\x18\x0f \x01(\x04R\x0fmodifiedVersion\"\xa6\x01\n" +
+	"\x10modified_version\x18\x0f \x01(\x04R\x0fmodifiedVersion\x12*\n" +
+	"\x11has_atomic_writes\x18\x1e \x01(\bR\x0fhasAtomicWrites\"\xa6\x01\n" +
 	"\vTenantDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +

@@ -7,12 +7,11 @@ package wire
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-	unsafe "unsafe"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
+	unsafe "unsafe"
 )
 
 const (
@@ -63,6 +62,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.Nonce = m.Nonce
 	r.Title = m.Title
 	r.ModifiedVersion = m.ModifiedVersion
+	r.HasAtomicWrites = m.HasAtomicWrites
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]*Token, len(rhs))
 		for k, v := range rhs {
@@ -270,6 +270,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 		return false
 	}
 	if this.ModifiedVersion != that.ModifiedVersion {
+		return false
+	}
+	if this.HasAtomicWrites != that.HasAtomicWrites {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -543,6 +546,18 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasAtomicWrites {
+		i--
+		if m.HasAtomicWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ModifiedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedVersion))
@@ -976,6 +991,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.ModifiedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedVersion))
+	}
+	if m.HasAtomicWrites {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1556,6 +1574,26 @@ func (m *Tenant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAtomicWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAtomicWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2758,6 +2796,26 @@ func (m *Tenant) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAtomicWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAtomicWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

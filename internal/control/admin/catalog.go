@@ -89,7 +89,7 @@ func (c *call) importTenant(saved *wire.Tenant, request *api.ImportDirectoryRequ
 	if saved.Id != 0 {
 		return saved.Id, nil
 	}
-	if err := cmp.Or(checkTenantName(saved.Name), c.checkRateLimitScope(saved.IsRateLimitClusterWide)); err != nil {
+	if err := cmp.Or(checkTenantName(saved.Name), c.checkAtomicWrites(saved.HasAtomicWrites), c.checkRateLimitScope(saved.IsRateLimitClusterWide)); err != nil {
 		return 0, err
 	}
 	tenant := saved.CloneVT()

@@ -41,6 +41,9 @@ func moveRange(c *call) (int, any, error) {
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
+	if tenant := c.state.Tenants.FindByName(request.Tenant); request.GroupID == 0 && tenant.GetHasAtomicWrites() {
+		request.GroupID = c.state.Map.FindIndexGroup(keyspan.ForTenant(tenant.Id).Start)
+	}
 	span, err := c.recordMove(request)
 	if err != nil {
 		return 0, nil, err

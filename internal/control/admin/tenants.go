@@ -50,7 +50,7 @@ func (c *call) describeTenant(tenant *wire.Tenant) api.Tenant {
 	described := api.Tenant{
 		ID: fmt.Sprintf("%016x", tenant.Id), Name: tenant.Name, State: api.TenantActive, Tokens: describeTokens(tenant.Tokens),
 		RequestsPerSecond: tenant.RequestsPerSecond, QuotaBytes: tenant.QuotaBytes, IsOverQuota: tenant.IsOverQuota, Title: tenant.Title,
-		IsRateLimitClusterWide: tenant.IsRateLimitClusterWide,
+		IsRateLimitClusterWide: tenant.IsRateLimitClusterWide, HasAtomicWrites: tenant.HasAtomicWrites,
 	}
 	if tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
 		remaining := time.Duration(c.state.GetRetentionRemainingMs(tenant, c.leader.GetClockMs())) * time.Millisecond
@@ -163,6 +163,11 @@ func updateTenant(c *call) (int, any, error) {
 	if err := c.checkRateLimitScope(update.GetIsRateLimitClusterWide()); err != nil {
 		return 0, nil, err
 	}
+	if c.state.Map.HasFeatureLevel(release.FeatureLevel3) {
+		update.HasAtomicWrites = request.HasAtomicWrites
+	} else if err := c.checkAtomicWrites(request.HasAtomicWrites != nil && *request.HasAtomicWrites); err != nil {
+		return 0, nil, err
+	}
 	if request.QuotaBytes != nil {
 		if usage := broadcast.MeasureUsage(c.Context(), c.router, []uint64{tenant.Id}, usageTimeout)[tenant.Id]; usage.IsComplete {
 			update.ValueBytes = &usage.ChargedBytes
@@ -174,6 +179,14 @@ func updateTenant(c *call) (int, any, error) {
 func (c *call) checkRateLimitScope(isClusterWide bool) error {
 	if isClusterWide && !c.state.Map.HasFeatureLevel(release.FeatureLevel3) {
 		return root.Refuse(root.ReasonConflict, "feature level is %d, and a cluster-wide rate limit needs level %d; finish the upgrade first",
+			c.state.Map.Settings.GetFeatureLevel(), release.FeatureLevel3)
+	}
+	return nil
+}
+
+func (c *call) checkAtomicWrites(isEnabled bool) error {
+	if isEnabled && !c.state.Map.HasFeatureLevel(release.FeatureLevel3) {
+		return root.Refuse(root.ReasonConflict, "feature level is %d, and atomic writes need level %d; finish the upgrade first",
 			c.state.Map.Settings.GetFeatureLevel(), release.FeatureLevel3)
 	}
 	return nil

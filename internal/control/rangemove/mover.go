@@ -53,6 +53,8 @@ type Options struct {
 	ListGroups func() []uint32
 	// HasTenant reports whether a tenant exists and is not purged. Only Run calls it.
 	HasTenant func(tenantID uint64) bool
+	// HasAtomicWrites, unless nil, reports the tenants that one group must own.
+	HasAtomicWrites func(tenantID uint64) bool
 	// StartGeneration records a loss of log entries, which replaces the move state by a pending route repair.
 	StartGeneration func(ctx context.Context) error
 	// AdoptGroups precedes a route repair. After it has returned nil, ListGroups includes the groups that the root group had lost.
@@ -188,6 +190,9 @@ func (m *Mover) moveParts(ctx context.Context, span *wire.Span, groupID uint32, 
 			return nil
 		}
 		if err := checkRouteTable(m.options.Maps.Get().Routes, record); err != nil {
+			return err
+		}
+		if err := m.checkUndivided(span); err != nil && !keepsStrayHeads { // A recovery may divide a tenant until the next plan.
 			return err
 		}
 		record.Number, record.KeepsStrayHeads = previous.record.Number+1, keepsStrayHeads

@@ -95,11 +95,14 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	if hasSuspendedGroup(groups) {
 		return policy.Interval, m.startGeneration(ctx)
 	}
+	if span, groupID := m.planGathering(); span != nil {
+		return 0, m.MoveSpan(ctx, span, groupID)
+	}
 	current := m.options.Maps.Get()
 	for _, planned := range policy.planCellMoves(current, groups) {
 		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)
 		go m.cancelOnPendingRepair(suggestCtx, cancel)
-		suggestion, err := m.options.Groups.SuggestSpan(suggestCtx, planned.request)
+		suggestion, err := m.suggestUndividedSpan(suggestCtx, planned.request)
 		if suggestion.GetSpan() != nil && current.GetGroupCell(planned.request.GroupId) != current.GetGroupCell(planned.targetGroupID) {
 			suggestion.Span, err = m.trimUnlessEmpty(suggestCtx, planned.request.GroupId, suggestion.Span)
 		}

@@ -2509,10 +2509,12 @@ type UpdateTenant struct {
 	IsRateLimitClusterWide *bool   `protobuf:"varint,10,opt,name=is_rate_limit_cluster_wide,json=isRateLimitClusterWide,proto3,oneof" json:"is_rate_limit_cluster_wide,omitempty"`
 	QuotaBytes             *uint64 `protobuf:"varint,3,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	// The measured usage, from which is_over_quota follows.
-	ValueBytes    *uint64 `protobuf:"varint,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
-	Title         *string `protobuf:"bytes,13,opt,name=title,proto3,oneof" json:"title,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ValueBytes *uint64 `protobuf:"varint,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
+	Title      *string `protobuf:"bytes,13,opt,name=title,proto3,oneof" json:"title,omitempty"`
+	// From feature level 3 on.
+	HasAtomicWrites *bool `protobuf:"varint,30,opt,name=has_atomic_writes,json=hasAtomicWrites,proto3,oneof" json:"has_atomic_writes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateTenant) Reset() {
@@ -2585,6 +2587,13 @@ func (x *UpdateTenant) GetTitle() string {
 		return *x.Title
 	}
 	return ""
+}
+
+func (x *UpdateTenant) GetHasAtomicWrites() bool {
+	if x != nil && x.HasAtomicWrites != nil {
+		return *x.HasAtomicWrites
+	}
+	return false
 }
 
 type SetTenantState struct {
@@ -3154,7 +3163,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\rSaveMoveState\x12+\n" +
 	"\x11expected_revision\x18\x01 \x01(\x04R\x10expectedRevision\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
-	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\xe9\x02\n" +
+	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\xb0\x03\n" +
 	"\fUpdateTenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x123\n" +
 	"\x13requests_per_second\x18\x02 \x01(\rH\x00R\x11requestsPerSecond\x88\x01\x01\x12?\n" +
@@ -3164,12 +3173,14 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"quotaBytes\x88\x01\x01\x12$\n" +
 	"\vvalue_bytes\x18\x04 \x01(\x04H\x03R\n" +
 	"valueBytes\x88\x01\x01\x12\x19\n" +
-	"\x05title\x18\r \x01(\tH\x04R\x05title\x88\x01\x01B\x16\n" +
+	"\x05title\x18\r \x01(\tH\x04R\x05title\x88\x01\x01\x12/\n" +
+	"\x11has_atomic_writes\x18\x1e \x01(\bH\x05R\x0fhasAtomicWrites\x88\x01\x01B\x16\n" +
 	"\x14_requests_per_secondB\x1d\n" +
 	"\x1b_is_rate_limit_cluster_wideB\x0e\n" +
 	"\f_quota_bytesB\x0e\n" +
 	"\f_value_bytesB\b\n" +
-	"\x06_title\"u\n" +
+	"\x06_titleB\x14\n" +
+	"\x12_has_atomic_writes\"u\n" +
 	"\x0eSetTenantState\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12)\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x13.certkv.TenantStateR\x05state\x12\x1b\n" +

@@ -141,6 +141,7 @@ func (t *transaction) updateTenant(command *UpdateTenant) error {
 	assignIfSet(&tenant.RequestsPerSecond, command.RequestsPerSecond)
 	assignIfSet(&tenant.IsRateLimitClusterWide, command.IsRateLimitClusterWide)
 	assignIfSet(&tenant.Title, command.Title)
+	assignIfSet(&tenant.HasAtomicWrites, command.HasAtomicWrites)
 	assignIfSet(&tenant.QuotaBytes, command.QuotaBytes)
 	if command.ValueBytes != nil || tenant.QuotaBytes == 0 || isQuotaRaised {
 		tenant.IsOverQuota = IsOverQuota(tenant, command.GetValueBytes())
