@@ -44,7 +44,7 @@ func (s *Server) serveStream(exchange *Exchange) {
 		connection.Close()
 		return
 	}
-	s.streams.Serve(connection, tenantID)
+	s.streams.Serve(connection.Task, connection.Split(), tenantID)
 }
 
 // streamedRequest is the state of a stream's request in one allocation.

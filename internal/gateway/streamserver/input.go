@@ -49,7 +49,7 @@ func (s *session) readInput() error {
 		}
 		isFirstCheck := true // Any wakeup ends the wait, because a drain changes checkTime.
 		s.reader.WaitUntil(checkTime, func() (isDone bool) {
-			isDone, isFirstCheck = !isFirstCheck || s.split.MayHaveInput(), false
+			isDone, isFirstCheck = !isFirstCheck || s.connection.MayHaveInput(), false
 			return isDone
 		})
 		if err := s.readArrivedInput(); err != nil {
@@ -93,8 +93,8 @@ func (s *session) readArrivedInput() error {
 	length := copy(content, in.partialFrame)
 	buffer.Put(in.partialFrame)
 	in.partialFrame = nil
-	for movedBytes := 0; s.split.MayHaveInput(); {
-		count, arrivalTime, err := s.split.TryRead(content[length:])
+	for movedBytes := 0; s.connection.MayHaveInput(); {
+		count, arrivalTime, err := s.connection.TryRead(content[length:])
 		if err != nil {
 			return err
 		}

@@ -5,10 +5,10 @@ package streamserver
 import (
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
-	"github.com/corvane/certkv/internal/platform/socket"
 )
 
 const (
@@ -24,6 +24,17 @@ const (
 	wideWindowBytes      = 2 << 20
 	narrowWindowBytes    = 16 << 10
 )
+
+// Connection has the contract of socket.SplitConn, which a simulation replaces.
+type Connection interface {
+	MayHaveInput() bool
+	TryRead(destination []byte) (count int, arrivalTime time.Time, err error)
+	Write(writer *eventloop.Task, data []byte) (hasWaited bool, err error)
+	Abort()
+	Join()
+	Drain(isStopping func() bool)
+	Close()
+}
 
 // Server has the streams of one listener. It is safe for concurrent use.
 type Server struct {
@@ -44,13 +55,13 @@ func New(loop *eventloop.Loop, takeRequest func() *Request) *Server {
 	}
 }
 
-// Serve runs in the task that owns an upgraded connection, and closes it once the stream and all its requests have ended.
+// Serve runs in reader, the task that owns an upgraded connection, and closes it once the stream and all its requests have ended.
 // The streams of one tenantID have one share of the memory. If that is 0, the stream has a share of its own.
-func (s *Server) Serve(connection *socket.PolledConn, tenantID uint64) {
+func (s *Server) Serve(reader *eventloop.Task, connection Connection, tenantID uint64) {
 	if tenantID == 0 {
 		tenantID = rand.Uint64()
 	}
-	opened := newSession(s, connection, tenantID)
+	opened := newSession(s, reader, connection, tenantID)
 	s.mutex.Lock()
 	if s.sessions[opened] = struct{}{}; s.isDraining {
 		opened.startDrain()

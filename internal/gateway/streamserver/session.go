@@ -9,7 +9,6 @@ import (
 	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
-	"github.com/corvane/certkv/internal/platform/socket"
 )
 
 const (
@@ -25,8 +24,7 @@ const (
 // input is bounded by its credits, and the output too: a request's credit returns only with the write of its response.
 type session struct {
 	server        *Server
-	connection    *socket.PolledConn
-	split         *socket.SplitConn
+	connection    Connection
 	shareID       uint64 // in the server's pools
 	reader        *eventloop.Task
 	input         inputState
@@ -54,9 +52,9 @@ type session struct {
 	isDraining, isClosed bool
 }
 
-func newSession(server *Server, connection *socket.PolledConn, shareID uint64) *session {
+func newSession(server *Server, reader *eventloop.Task, connection Connection, shareID uint64) *session {
 	s := &session{
-		server: server, connection: connection, shareID: shareID, reader: connection.Task, split: connection.Split(),
+		server: server, connection: connection, shareID: shareID, reader: reader,
 		requests: map[uint32]*Request{}, credit: requestCredit, succeededAt: time.Now(), input: inputState{readAt: time.Now()},
 		transferTurns: fairshare.NewPool(transferTurnBytes),
 	}
@@ -74,10 +72,10 @@ func (s *session) run() {
 	s.closeLocked()
 	s.mutex.Unlock()
 	if !isViolation || !s.writerDone.WaitUntil(s.reader, time.Now().Add(errorFrameTimeout)) {
-		s.split.Abort()
+		s.connection.Abort()
 	}
 	s.writerDone.Wait(s.reader)
-	if s.split.Join(); isViolation {
+	if s.connection.Join(); isViolation {
 		s.connection.Drain(s.server.isStopping)
 	}
 	s.reader.WaitUntil(time.Time{}, func() bool {
@@ -153,10 +151,10 @@ func (s *session) writeOutput(task *eventloop.Task) {
 			task.Detach()
 		}
 		var err error
-		isSlow, err = s.split.Write(task, output)
+		isSlow, err = s.connection.Write(task, output)
 		buffer.Put(output)
 		if releaseLeases(leases); err != nil {
-			s.split.Abort() // The reader then ends too.
+			s.connection.Abort() // The reader then ends too.
 			return
 		}
 	}

@@ -119,3 +119,9 @@ func (s *SplitConn) Join() {
 	defer c.poller.mutex.Unlock()
 	c.Task, c.splitReader = c.splitReader, nil
 }
+
+// Drain is that of the PolledConn, and follows Join.
+func (s *SplitConn) Drain(isStopping func() bool) { s.connection.Drain(isStopping) }
+
+// Close is that of the PolledConn, and follows Join.
+func (s *SplitConn) Close() { s.connection.Close() }
