@@ -31,6 +31,9 @@ func (w *world) startClients() {
 	for range clientCount {
 		w.client.startCoroutine(w.client.runClient)
 	}
+	for range feedClientCount {
+		w.client.startCoroutine(w.client.runFeedClient)
+	}
 }
 
 func (w *world) getPreferredGateway(key []byte) *node {

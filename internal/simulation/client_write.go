@@ -62,6 +62,7 @@ func (c *clientProcess) attemptWrite(o *operation, options writepath.Options) ou
 	case err == nil:
 		if result != nil {
 			c.observeVersion(o, result.Version, result.ExpiresAtMs)
+			c.cutPowerOfMembersIfDue(o)
 		}
 		return outcomeSucceeded
 	case errors.Is(err, errNoResponse) || failure.Kind == apierror.KindOutcomeUnknown:

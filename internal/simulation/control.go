@@ -27,6 +27,7 @@ var (
 	readStoredHeadsMethod = newIndexMethod((*index.Service).ReadStoredHeads)
 	getTermsMethod        = newIndexMethod((*index.Service).GetTerms)
 	listKeysMethod        = newIndexMethod((*index.Service).ListKeys)
+	listChangesMethod     = newIndexMethod((*index.Service).ListChanges)
 	listReferencesMethod  = newIndexMethod((*index.Service).ListReferences)
 	findKeysMethod        = newIndexMethod((*index.Service).FindKeys)
 	raiseEpochFloorMethod = newIndexMethod((*index.Service).RaiseEpochFloor)
@@ -243,6 +244,7 @@ func serveWatchMap(server *process, _ *node, request *wire.WatchMapRequest) (*wi
 }
 
 func serveExecute(server *process, _ *node, request *wire.ExecuteRequest, reply func(*wire.CommitResponse, error)) {
+	server.rememberCommand(request)
 	server.control.core.Index.Execute(request, observeCommit(server, flattenRequest(request), reply))
 }
 

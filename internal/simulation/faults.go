@@ -49,6 +49,10 @@ type faultState struct {
 	// wrongSnapshotGroups has, by node id, the groups of which the node was sent such a snapshot.
 	wrongSnapshotGroups map[uint32][]uint32
 	duplicateCount      uint32
+	// lastCommandPrefix is the latest typed command up to the end of its key.
+	lastCommandPrefix []byte
+	// isMemberPowerLossDue applies to the next acknowledged put with a chosen placement.
+	isMemberPowerLossDue bool
 
 	// hasLostHistory reports that the control layer may run without entries that it had committed.
 	hasLostHistory      bool
@@ -70,7 +74,7 @@ func (w *world) initializeFaults() {
 		(*world).restartNode, (*world).stopNode, (*world).stopDomain, (*world).restartCluster, (*world).replaceDisks, (*world).replaceDisks,
 		(*world).toggleDraining, (*world).growCluster, (*world).transferLeadership, (*world).corruptCopy, (*world).deposeLeader,
 		(*world).requestScrubs, (*world).corruptManifest, (*world).removeReferences, (*world).startDuplicate,
-		(*world).failReads, (*world).removeDataFiles, (*world).stopTenantGateway, (*world).corruptLogEntries,
+		(*world).failReads, (*world).removeDataFiles, (*world).stopTenantGateway, (*world).corruptLogEntries, (*world).scheduleMemberPowerLoss,
 	} {
 		for range w.random.IntN(3) {
 			w.faults.enabled = append(w.faults.enabled, inject)

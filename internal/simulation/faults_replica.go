@@ -52,8 +52,10 @@ func (w *world) corruptManifest() {
 // the frames.
 func (w *world) corruptLogEntries() {
 	n, key := pickElement(w, w.listNodes(wire.Role_ROLE_CONTROL)), w.pickKey()
-	// Entries below feature level 3 have no checksum, so I21 does not hold for them.
-	if n.process == nil || w.upgrade.startsAtLevel2 || !w.permitsDiskFault(n.domain) {
+	if w.upgrade.startsAtLevel2 { // Entries below feature level 3 have no checksum, so I21 does not hold for them.
+		key = w.faults.lastCommandPrefix
+	}
+	if n.process == nil || key == nil || !w.permitsDiskFault(n.domain) {
 		return
 	}
 	w.faults.faultyDisks = append(w.faults.faultyDisks, n)
@@ -61,8 +63,18 @@ func (w *world) corruptLogEntries() {
 	w.crashNode(n, true)
 	flipCount, err := consensustest.FlipLoggedBit(w.buildHostOptions(n), key)
 	requireNoError(err)
+	if w.upgrade.startsAtLevel2 && flipCount > 0 {
+		w.recordEvent("fault: wrong log entries after an upgrade")
+	}
 	w.recordEvent("fault: wrong log entries", "name", n.name, "flip_count", flipCount)
 	w.startNode(n)
+}
+
+func (w *world) rememberCommand(request *wire.ExecuteRequest) {
+	for index, write := range flattenRequest(request).Writes {
+		command := request.Submissions[index].Command
+		w.faults.lastCommandPrefix = slices.Clone(command[:bytes.Index(command, write.Key)+len(write.Key)])
+	}
 }
 
 // observeSnapshotFrame records that nodeID may get a copy of a replica without references.

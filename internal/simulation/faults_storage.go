@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus/wal"
 	"github.com/corvane/certkv/internal/storage/segment"
@@ -26,6 +28,26 @@ func (s *storageProcess) wrapFiles() vfs.FS {
 func (s *storageProcess) requireExplained(err error) {
 	if !s.hasRemovedFiles || !errors.Is(err, segment.ErrDirectoryChanged) {
 		requireNoError(err)
+	}
+}
+
+func (w *world) scheduleMemberPowerLoss() { w.faults.isMemberPowerLossDue = true }
+
+// cutPowerOfMembersIfDue follows the acknowledgement of put. No member can then repair another, so each record must have
+// its chosen prefix.
+func (w *world) cutPowerOfMembersIfDue(put *operation) {
+	id, isKnown := w.findStorageID(put)
+	if !w.faults.isMemberPowerLossDue || !w.history.isLoadEnabled || !isKnown || w.oracle.placements[put].candidates[0] == body.PlacedByHash {
+		return
+	}
+	w.faults.isMemberPowerLossDue = false
+	w.recordEvent("fault: power loss of all members", "operation", put)
+	for _, nodeID := range w.oracle.root.Map.FindPlacementGroup(id).Members {
+		n := w.getNode(nodeID)
+		w.After(0, 0, func() {
+			w.crashNode(n, true)
+			w.After(0, w.drawDuration(time.Second), func() { w.startNode(n) })
+		})
 	}
 }
 

@@ -51,6 +51,8 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 	case *wire.ListKeysRequest:
 		g.observeList(request)
 		forwardCall(c, listKeysMethod, request)
+	case *wire.ListChangesRequest:
+		forwardCall(c, listChangesMethod, request)
 	case *wire.CommitRequest:
 		sendCommit(c, commitMethod, request.CloneVT(), request.CloneVT(), make([]body.Placement, len(request.Writes)))
 	case *wire.ExecuteRequest:

@@ -51,6 +51,7 @@ const (
 	ControlHistory    Invariant = "I13 control history"
 	KnownCommands     Invariant = "I15 known commands"
 	RecentRepair      Invariant = "I20 recent repair"
+	CompleteChanges   Invariant = "complete changes"
 	Convergence       Invariant = "convergence"
 	NoInternalFailure Invariant = "no internal failure"
 )

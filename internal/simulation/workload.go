@@ -34,7 +34,8 @@ const (
 	kindExpiryUpdate operationKind = "renewal"
 	kindCopySource   operationKind = "copy source" // the read that a copy makes
 	kindGet          operationKind = "get"
-	kindList         operationKind = "list" // what one page says about one key
+	kindList         operationKind = "list"   // what one page says about one key
+	kindMirror       operationKind = "mirror" // what a feed has said about one key, up to a page without has_more
 )
 
 type outcome string
@@ -109,7 +110,7 @@ func (o *operation) String() string {
 }
 
 func (o *operation) isRead() bool {
-	return o.kind == kindGet || o.kind == kindList || o.kind == kindCopySource
+	return o.kind == kindGet || o.kind == kindList || o.kind == kindCopySource || o.kind == kindMirror
 }
 
 // hasKnownValue is false for a copy until its commit is sent, and for an expiry update until its head is read.
@@ -127,6 +128,7 @@ type history struct {
 	keys          [][]byte // ascending
 	values        [][]byte
 	operations    []*operation // indexed by id
+	feeds         []*feed
 }
 
 func (w *world) createWorkload() {

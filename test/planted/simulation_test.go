@@ -132,6 +132,14 @@ var simulatedDefects = []struct {
 		substitution{"gateway/readpath/list.go", "after), 0)", "after), 0)\nif len(after) > 0 {\nstart[len(start)-2]++\n}"},
 	},
 	{
+		"feed omits deletes", "", simulation.CompleteChanges,
+		substitution{"control/index/changelog/log.go", "lengthAndFlag |= 1", "return"},
+	},
+	{
+		"cursor survives a move", "", simulation.CompleteChanges,
+		substitution{"gateway/readpath/changes.go", "if areComplete(responses, span) {", "if len(feed.Cursor.Groups) > 0 || areComplete(responses, span) {"},
+	},
+	{
 		"gateway forgets an unanswered commit", "", simulation.AtMostOnce,
 		substitution{"gateway/writepath/commit.go", "isUnanswered && ", "false && isUnanswered && "},
 	},
