@@ -840,6 +840,8 @@ type ExecuteRequest struct {
 	OfferedValues [][]byte        `protobuf:"bytes,3,rep,name=offered_values,json=offeredValues,proto3" json:"offered_values,omitempty"`
 	Witnessed     *CommitPosition `protobuf:"bytes,4,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	GatewayClock  *GatewayClock   `protobuf:"bytes,12,opt,name=gateway_clock,json=gatewayClock,proto3" json:"gateway_clock,omitempty"`
+	// Set if the age of a write is limited only by its gateway's monotonic clock.
+	PauseCheck    *PauseCheck `protobuf:"bytes,13,opt,name=pause_check,json=pauseCheck,proto3" json:"pause_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +907,13 @@ func (x *ExecuteRequest) GetWitnessed() *CommitPosition {
 func (x *ExecuteRequest) GetGatewayClock() *GatewayClock {
 	if x != nil {
 		return x.GatewayClock
+	}
+	return nil
+}
+
+func (x *ExecuteRequest) GetPauseCheck() *PauseCheck {
+	if x != nil {
+		return x.PauseCheck
 	}
 	return nil
 }
@@ -1156,13 +1165,15 @@ const file_internal_cluster_wire_command_proto_rawDesc = "" +
 	"Submission\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12+\n" +
-	"\breceipts\x18\x03 \x03(\v2\x0f.certkv.ReceiptR\breceipts\"\xf9\x01\n" +
+	"\breceipts\x18\x03 \x03(\v2\x0f.certkv.ReceiptR\breceipts\"\xae\x02\n" +
 	"\x0eExecuteRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x124\n" +
 	"\vsubmissions\x18\x02 \x03(\v2\x12.certkv.SubmissionR\vsubmissions\x12%\n" +
 	"\x0eoffered_values\x18\x03 \x03(\fR\rofferedValues\x124\n" +
 	"\twitnessed\x18\x04 \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x129\n" +
-	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\"f\n" +
+	"\rgateway_clock\x18\f \x01(\v2\x14.certkv.GatewayClockR\fgatewayClock\x123\n" +
+	"\vpause_check\x18\r \x01(\v2\x12.certkv.PauseCheckR\n" +
+	"pauseCheck\"f\n" +
 	"\x13GetGroupTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x124\n" +
 	"\twitnessed\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\twitnessed\"\xb2\x01\n" +
@@ -1210,6 +1221,7 @@ var file_internal_cluster_wire_command_proto_goTypes = []any{
 	(*Receipt)(nil),             // 17: certkv.Receipt
 	(*CommitPosition)(nil),      // 18: certkv.CommitPosition
 	(*GatewayClock)(nil),        // 19: certkv.GatewayClock
+	(*PauseCheck)(nil),          // 20: certkv.PauseCheck
 }
 var file_internal_cluster_wire_command_proto_depIdxs = []int32{
 	1,  // 0: certkv.Command.identity:type_name -> certkv.CommandIdentity
@@ -1227,13 +1239,14 @@ var file_internal_cluster_wire_command_proto_depIdxs = []int32{
 	11, // 12: certkv.ExecuteRequest.submissions:type_name -> certkv.Submission
 	18, // 13: certkv.ExecuteRequest.witnessed:type_name -> certkv.CommitPosition
 	19, // 14: certkv.ExecuteRequest.gateway_clock:type_name -> certkv.GatewayClock
-	18, // 15: certkv.GetGroupTimeRequest.witnessed:type_name -> certkv.CommitPosition
-	15, // 16: certkv.LoggedCommand.receipt_checks:type_name -> certkv.ReceiptCheck
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 15: certkv.ExecuteRequest.pause_check:type_name -> certkv.PauseCheck
+	18, // 16: certkv.GetGroupTimeRequest.witnessed:type_name -> certkv.CommitPosition
+	15, // 17: certkv.LoggedCommand.receipt_checks:type_name -> certkv.ReceiptCheck
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_command_proto_init() }

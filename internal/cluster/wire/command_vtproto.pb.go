@@ -339,6 +339,7 @@ func (m *ExecuteRequest) CloneVT() *ExecuteRequest {
 	r.GroupId = m.GroupId
 	r.Witnessed = m.Witnessed.CloneVT()
 	r.GatewayClock = m.GatewayClock.CloneVT()
+	r.PauseCheck = m.PauseCheck.CloneVT()
 	if rhs := m.Submissions; rhs != nil {
 		tmpContainer := make([]*Submission, len(rhs))
 		for k, v := range rhs {
@@ -908,6 +909,9 @@ func (this *ExecuteRequest) EqualVT(that *ExecuteRequest) bool {
 		return false
 	}
 	if !this.GatewayClock.EqualVT(that.GatewayClock) {
+		return false
+	}
+	if !this.PauseCheck.EqualVT(that.PauseCheck) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1791,6 +1795,16 @@ func (m *ExecuteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PauseCheck != nil {
+		size, err := m.PauseCheck.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.GatewayClock != nil {
 		size, err := m.GatewayClock.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2429,6 +2443,10 @@ func (m *ExecuteRequest) SizeVT() (n int) {
 	}
 	if m.GatewayClock != nil {
 		l = m.GatewayClock.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PauseCheck != nil {
+		l = m.PauseCheck.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4467,6 +4485,42 @@ func (m *ExecuteRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.GatewayClock = &GatewayClock{}
 			}
 			if err := m.GatewayClock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseCheck", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PauseCheck == nil {
+				m.PauseCheck = &PauseCheck{}
+			}
+			if err := m.PauseCheck.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6889,6 +6943,42 @@ func (m *ExecuteRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				m.GatewayClock = &GatewayClock{}
 			}
 			if err := m.GatewayClock.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseCheck", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PauseCheck == nil {
+				m.PauseCheck = &PauseCheck{}
+			}
+			if err := m.PauseCheck.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

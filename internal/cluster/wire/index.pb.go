@@ -58,6 +58,8 @@ const (
 	// Refusal: the group has imported the key since the deadline's routes_epoch. No attempt of this request with that
 	// deadline has taken effect, and none will.
 	WriteStatus_WRITE_STATUS_STALE_ROUTES WriteStatus = 113
+	// Refusal, even with a stored result: the request's pause_check does not satisfy the pause_check_rule of the response.
+	WriteStatus_WRITE_STATUS_PAUSE_CHECK_REQUIRED WriteStatus = 114
 )
 
 // Enum value maps for WriteStatus.
@@ -80,6 +82,7 @@ var (
 		47:  "WRITE_STATUS_SUPERSEDED",
 		95:  "WRITE_STATUS_CANCELED",
 		113: "WRITE_STATUS_STALE_ROUTES",
+		114: "WRITE_STATUS_PAUSE_CHECK_REQUIRED",
 	}
 	WriteStatus_value = map[string]int32{
 		"WRITE_STATUS_COMMITTED":            0,
@@ -99,6 +102,7 @@ var (
 		"WRITE_STATUS_SUPERSEDED":           47,
 		"WRITE_STATUS_CANCELED":             95,
 		"WRITE_STATUS_STALE_ROUTES":         113,
+		"WRITE_STATUS_PAUSE_CHECK_REQUIRED": 114,
 	}
 )
 
@@ -806,9 +810,11 @@ type CommitResponse struct {
 	// The latest time that may be true, while downtime does not count yet; otherwise 0.
 	LatestTimeMs int64 `protobuf:"varint,45,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
 	// At or after the entries of the writes. It is set from feature level 2 on, if the request has writes.
-	Position      *CommitPosition `protobuf:"bytes,60,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Position *CommitPosition `protobuf:"bytes,60,opt,name=position,proto3" json:"position,omitempty"`
+	// Set without writes, after WRITE_STATUS_PAUSE_CHECK_REQUIRED, and while the group lacks a spare voter.
+	PauseCheckRule *PauseCheckRule `protobuf:"bytes,61,opt,name=pause_check_rule,json=pauseCheckRule,proto3" json:"pause_check_rule,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -883,6 +889,184 @@ func (x *CommitResponse) GetPosition() *CommitPosition {
 	return nil
 }
 
+func (x *CommitResponse) GetPauseCheckRule() *PauseCheckRule {
+	if x != nil {
+		return x.PauseCheckRule
+	}
+	return nil
+}
+
+// An interval in which a group's elapsed time has not stood still, as far as its leader knows.
+type ElapsedInterval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The number of pauses of the leader's machine.
+	PauseCount    uint64 `protobuf:"varint,2,opt,name=pause_count,json=pauseCount,proto3" json:"pause_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ElapsedInterval) Reset() {
+	*x = ElapsedInterval{}
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ElapsedInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ElapsedInterval) ProtoMessage() {}
+
+func (x *ElapsedInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ElapsedInterval.ProtoReflect.Descriptor instead.
+func (*ElapsedInterval) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ElapsedInterval) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ElapsedInterval) GetPauseCount() uint64 {
+	if x != nil {
+		return x.PauseCount
+	}
+	return 0
+}
+
+// When a gateway must compare the voters' uptimes with its monotonic clock. From feature level 3 on.
+type PauseCheckRule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Once in this interval.
+	Interval *ElapsedInterval `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	// Before each write, because a pause of the leader would cause no election.
+	LacksSpareVoter bool     `protobuf:"varint,2,opt,name=lacks_spare_voter,json=lacksSpareVoter,proto3" json:"lacks_spare_voter,omitempty"`
+	VoterNodeIds    []uint32 `protobuf:"varint,3,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PauseCheckRule) Reset() {
+	*x = PauseCheckRule{}
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseCheckRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseCheckRule) ProtoMessage() {}
+
+func (x *PauseCheckRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseCheckRule.ProtoReflect.Descriptor instead.
+func (*PauseCheckRule) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PauseCheckRule) GetInterval() *ElapsedInterval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *PauseCheckRule) GetLacksSpareVoter() bool {
+	if x != nil {
+		return x.LacksSpareVoter
+	}
+	return false
+}
+
+func (x *PauseCheckRule) GetVoterNodeIds() []uint32 {
+	if x != nil {
+		return x.VoterNodeIds
+	}
+	return nil
+}
+
+// The gateway has compared the voters' uptimes with its monotonic clock.
+type PauseCheck struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Interval *ElapsedInterval       `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	// It has done so since the writes arrived.
+	FollowsArrival bool `protobuf:"varint,2,opt,name=follows_arrival,json=followsArrival,proto3" json:"follows_arrival,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PauseCheck) Reset() {
+	*x = PauseCheck{}
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseCheck) ProtoMessage() {}
+
+func (x *PauseCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseCheck.ProtoReflect.Descriptor instead.
+func (*PauseCheck) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PauseCheck) GetInterval() *ElapsedInterval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *PauseCheck) GetFollowsArrival() bool {
+	if x != nil {
+		return x.FollowsArrival
+	}
+	return false
+}
+
 // A linearizable scan of the live keys in [start, end), as far as this group owns them without a gap.
 type ListKeysRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -908,7 +1092,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1104,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1117,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListKeysRequest) GetGroupId() uint32 {
@@ -1028,7 +1212,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1224,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1237,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListKeysResponse) GetEntries() []byte {
@@ -1112,7 +1296,7 @@ type HistoryRefusal struct {
 
 func (x *HistoryRefusal) Reset() {
 	*x = HistoryRefusal{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1308,7 @@ func (x *HistoryRefusal) String() string {
 func (*HistoryRefusal) ProtoMessage() {}
 
 func (x *HistoryRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1321,7 @@ func (x *HistoryRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRefusal.ProtoReflect.Descriptor instead.
 func (*HistoryRefusal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryRefusal) GetCompleteSinceMs() int64 {
@@ -1172,7 +1356,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1368,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1381,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Span) GetStart() []byte {
@@ -1235,7 +1419,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1431,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1444,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListReferencesRequest) GetGroupId() uint32 {
@@ -1327,7 +1511,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1523,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1536,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListReferencesResponse) GetReferences() [][]byte {
@@ -1416,7 +1600,7 @@ type RaiseEpochFloorRequest struct {
 
 func (x *RaiseEpochFloorRequest) Reset() {
 	*x = RaiseEpochFloorRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1612,7 @@ func (x *RaiseEpochFloorRequest) String() string {
 func (*RaiseEpochFloorRequest) ProtoMessage() {}
 
 func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1625,7 @@ func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseEpochFloorRequest.ProtoReflect.Descriptor instead.
 func (*RaiseEpochFloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaiseEpochFloorRequest) GetGroupId() uint32 {
@@ -1480,7 +1664,7 @@ type FindKeysRequest struct {
 
 func (x *FindKeysRequest) Reset() {
 	*x = FindKeysRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1676,7 @@ func (x *FindKeysRequest) String() string {
 func (*FindKeysRequest) ProtoMessage() {}
 
 func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1689,7 @@ func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindKeysRequest) GetGroupId() uint32 {
@@ -1550,7 +1734,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1746,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1759,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindKeysResponse) GetNextKey() []byte {
@@ -1617,7 +1801,7 @@ type PurgeTenantRequest struct {
 
 func (x *PurgeTenantRequest) Reset() {
 	*x = PurgeTenantRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1813,7 @@ func (x *PurgeTenantRequest) String() string {
 func (*PurgeTenantRequest) ProtoMessage() {}
 
 func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1826,7 @@ func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeTenantRequest.ProtoReflect.Descriptor instead.
 func (*PurgeTenantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PurgeTenantRequest) GetGroupId() uint32 {
@@ -1669,7 +1853,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1865,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1878,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetUsageRequest) GetGroupId() uint32 {
@@ -1728,7 +1912,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1924,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1937,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetUsageResponse) GetKeyCounts() []uint64 {
@@ -1803,7 +1987,7 @@ type HistoryUsage struct {
 
 func (x *HistoryUsage) Reset() {
 	*x = HistoryUsage{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1999,7 @@ func (x *HistoryUsage) String() string {
 func (*HistoryUsage) ProtoMessage() {}
 
 func (x *HistoryUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +2012,7 @@ func (x *HistoryUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryUsage.ProtoReflect.Descriptor instead.
 func (*HistoryUsage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HistoryUsage) GetTenantId() uint64 {
@@ -1861,7 +2045,7 @@ type GetGroupStatsRequest struct {
 
 func (x *GetGroupStatsRequest) Reset() {
 	*x = GetGroupStatsRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2057,7 @@ func (x *GetGroupStatsRequest) String() string {
 func (*GetGroupStatsRequest) ProtoMessage() {}
 
 func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2070,7 @@ func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetGroupStatsRequest) GetGroupId() uint32 {
@@ -1917,7 +2101,7 @@ type GetGroupStatsResponse struct {
 
 func (x *GetGroupStatsResponse) Reset() {
 	*x = GetGroupStatsResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2113,7 @@ func (x *GetGroupStatsResponse) String() string {
 func (*GetGroupStatsResponse) ProtoMessage() {}
 
 func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2126,7 @@ func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetGroupStatsResponse) GetKeyCount() uint64 {
@@ -2022,7 +2206,7 @@ type ClockReport struct {
 
 func (x *ClockReport) Reset() {
 	*x = ClockReport{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2218,7 @@ func (x *ClockReport) String() string {
 func (*ClockReport) ProtoMessage() {}
 
 func (x *ClockReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2231,7 @@ func (x *ClockReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReport.ProtoReflect.Descriptor instead.
 func (*ClockReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClockReport) GetStepMs() int64 {
@@ -2089,7 +2273,7 @@ type ClockOffset struct {
 
 func (x *ClockOffset) Reset() {
 	*x = ClockOffset{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2285,7 @@ func (x *ClockOffset) String() string {
 func (*ClockOffset) ProtoMessage() {}
 
 func (x *ClockOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2298,7 @@ func (x *ClockOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockOffset.ProtoReflect.Descriptor instead.
 func (*ClockOffset) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClockOffset) GetNodeId() uint32 {
@@ -2142,7 +2326,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2338,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2351,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConfirmTimeRequest) GetGroupId() uint32 {
@@ -2244,7 +2428,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\vWriteResult\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.certkv.WriteStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xee\x01\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xb0\x02\n" +
 	"\x0eCommitResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.WriteResultR\aresults\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -2252,7 +2436,20 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12$\n" +
 	"\x0elatest_time_ms\x18- \x01(\x03R\flatestTimeMs\x122\n" +
-	"\bposition\x18< \x01(\v2\x16.certkv.CommitPositionR\bposition\"\xcf\x02\n" +
+	"\bposition\x18< \x01(\v2\x16.certkv.CommitPositionR\bposition\x12@\n" +
+	"\x10pause_check_rule\x18= \x01(\v2\x16.certkv.PauseCheckRuleR\x0epauseCheckRule\"F\n" +
+	"\x0fElapsedInterval\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vpause_count\x18\x02 \x01(\x04R\n" +
+	"pauseCount\"\x97\x01\n" +
+	"\x0ePauseCheckRule\x123\n" +
+	"\binterval\x18\x01 \x01(\v2\x17.certkv.ElapsedIntervalR\binterval\x12*\n" +
+	"\x11lacks_spare_voter\x18\x02 \x01(\bR\x0flacksSpareVoter\x12$\n" +
+	"\x0evoter_node_ids\x18\x03 \x03(\rR\fvoterNodeIds\"j\n" +
+	"\n" +
+	"PauseCheck\x123\n" +
+	"\binterval\x18\x01 \x01(\v2\x17.certkv.ElapsedIntervalR\binterval\x12'\n" +
+	"\x0ffollows_arrival\x18\x02 \x01(\bR\x0efollowsArrival\"\xcf\x02\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2361,7 +2558,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +
 	"\x12ConfirmTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xae\x04\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xd5\x04\n" +
 	"\vWriteStatus\x12\x1a\n" +
 	"\x16WRITE_STATUS_COMMITTED\x10\x00\x12$\n" +
 	" WRITE_STATUS_PRECONDITION_FAILED\x10\x01\x12%\n" +
@@ -2380,7 +2577,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x1dWRITE_STATUS_TOO_MANY_RESULTS\x10.\x12\x1b\n" +
 	"\x17WRITE_STATUS_SUPERSEDED\x10/\x12\x19\n" +
 	"\x15WRITE_STATUS_CANCELED\x10_\x12\x1d\n" +
-	"\x19WRITE_STATUS_STALE_ROUTES\x10qB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\x19WRITE_STATUS_STALE_ROUTES\x10q\x12%\n" +
+	"!WRITE_STATUS_PAUSE_CHECK_REQUIRED\x10rB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_index_proto_rawDescOnce sync.Once
@@ -2395,7 +2593,7 @@ func file_internal_cluster_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(WriteStatus)(0),               // 0: certkv.WriteStatus
 	(*Head)(nil),                   // 1: certkv.Head
@@ -2407,47 +2605,53 @@ var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(*GatewayClock)(nil),           // 7: certkv.GatewayClock
 	(*WriteResult)(nil),            // 8: certkv.WriteResult
 	(*CommitResponse)(nil),         // 9: certkv.CommitResponse
-	(*ListKeysRequest)(nil),        // 10: certkv.ListKeysRequest
-	(*ListKeysResponse)(nil),       // 11: certkv.ListKeysResponse
-	(*HistoryRefusal)(nil),         // 12: certkv.HistoryRefusal
-	(*Span)(nil),                   // 13: certkv.Span
-	(*ListReferencesRequest)(nil),  // 14: certkv.ListReferencesRequest
-	(*ListReferencesResponse)(nil), // 15: certkv.ListReferencesResponse
-	(*RaiseEpochFloorRequest)(nil), // 16: certkv.RaiseEpochFloorRequest
-	(*FindKeysRequest)(nil),        // 17: certkv.FindKeysRequest
-	(*FindKeysResponse)(nil),       // 18: certkv.FindKeysResponse
-	(*PurgeTenantRequest)(nil),     // 19: certkv.PurgeTenantRequest
-	(*GetUsageRequest)(nil),        // 20: certkv.GetUsageRequest
-	(*GetUsageResponse)(nil),       // 21: certkv.GetUsageResponse
-	(*HistoryUsage)(nil),           // 22: certkv.HistoryUsage
-	(*GetGroupStatsRequest)(nil),   // 23: certkv.GetGroupStatsRequest
-	(*GetGroupStatsResponse)(nil),  // 24: certkv.GetGroupStatsResponse
-	(*ClockReport)(nil),            // 25: certkv.ClockReport
-	(*ClockOffset)(nil),            // 26: certkv.ClockOffset
-	(*ConfirmTimeRequest)(nil),     // 27: certkv.ConfirmTimeRequest
-	(*CommitPosition)(nil),         // 28: certkv.CommitPosition
+	(*ElapsedInterval)(nil),        // 10: certkv.ElapsedInterval
+	(*PauseCheckRule)(nil),         // 11: certkv.PauseCheckRule
+	(*PauseCheck)(nil),             // 12: certkv.PauseCheck
+	(*ListKeysRequest)(nil),        // 13: certkv.ListKeysRequest
+	(*ListKeysResponse)(nil),       // 14: certkv.ListKeysResponse
+	(*HistoryRefusal)(nil),         // 15: certkv.HistoryRefusal
+	(*Span)(nil),                   // 16: certkv.Span
+	(*ListReferencesRequest)(nil),  // 17: certkv.ListReferencesRequest
+	(*ListReferencesResponse)(nil), // 18: certkv.ListReferencesResponse
+	(*RaiseEpochFloorRequest)(nil), // 19: certkv.RaiseEpochFloorRequest
+	(*FindKeysRequest)(nil),        // 20: certkv.FindKeysRequest
+	(*FindKeysResponse)(nil),       // 21: certkv.FindKeysResponse
+	(*PurgeTenantRequest)(nil),     // 22: certkv.PurgeTenantRequest
+	(*GetUsageRequest)(nil),        // 23: certkv.GetUsageRequest
+	(*GetUsageResponse)(nil),       // 24: certkv.GetUsageResponse
+	(*HistoryUsage)(nil),           // 25: certkv.HistoryUsage
+	(*GetGroupStatsRequest)(nil),   // 26: certkv.GetGroupStatsRequest
+	(*GetGroupStatsResponse)(nil),  // 27: certkv.GetGroupStatsResponse
+	(*ClockReport)(nil),            // 28: certkv.ClockReport
+	(*ClockOffset)(nil),            // 29: certkv.ClockOffset
+	(*ConfirmTimeRequest)(nil),     // 30: certkv.ConfirmTimeRequest
+	(*CommitPosition)(nil),         // 31: certkv.CommitPosition
 }
 var file_internal_cluster_wire_index_proto_depIdxs = []int32{
-	28, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
+	31, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
 	7,  // 1: certkv.LookupRequest.gateway_clock:type_name -> certkv.GatewayClock
 	4,  // 2: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
 	0,  // 3: certkv.WriteResult.status:type_name -> certkv.WriteStatus
 	8,  // 4: certkv.CommitResponse.results:type_name -> certkv.WriteResult
-	28, // 5: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
-	28, // 6: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
-	7,  // 7: certkv.ListKeysRequest.gateway_clock:type_name -> certkv.GatewayClock
-	13, // 8: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
-	12, // 9: certkv.ListKeysResponse.history_refusal:type_name -> certkv.HistoryRefusal
-	13, // 10: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
-	13, // 11: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
-	22, // 12: certkv.GetUsageResponse.history_usages:type_name -> certkv.HistoryUsage
-	25, // 13: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
-	26, // 14: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	31, // 5: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
+	11, // 6: certkv.CommitResponse.pause_check_rule:type_name -> certkv.PauseCheckRule
+	10, // 7: certkv.PauseCheckRule.interval:type_name -> certkv.ElapsedInterval
+	10, // 8: certkv.PauseCheck.interval:type_name -> certkv.ElapsedInterval
+	31, // 9: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
+	7,  // 10: certkv.ListKeysRequest.gateway_clock:type_name -> certkv.GatewayClock
+	16, // 11: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
+	15, // 12: certkv.ListKeysResponse.history_refusal:type_name -> certkv.HistoryRefusal
+	16, // 13: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
+	16, // 14: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
+	25, // 15: certkv.GetUsageResponse.history_usages:type_name -> certkv.HistoryUsage
+	28, // 16: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
+	29, // 17: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_proto_init() }
@@ -2462,7 +2666,7 @@ func file_internal_cluster_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_index_proto_rawDesc), len(file_internal_cluster_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type IndexEntry struct {
 	EarliestTimeMs int64 `protobuf:"varint,29,opt,name=earliest_time_ms,json=earliestTimeMs,proto3" json:"earliest_time_ms,omitempty"`
 	// Set if it has changed.
 	AcceptedClock *AcceptedClock `protobuf:"bytes,22,opt,name=accepted_clock,json=acceptedClock,proto3" json:"accepted_clock,omitempty"`
+	// Covers the five fields above, from the leader's clock on. From feature level 3 on; 0 is not verified.
+	TimeChecksum uint64 `protobuf:"fixed64,40,opt,name=time_checksum,json=timeChecksum,proto3" json:"time_checksum,omitempty"`
 	// The leader found no expired head at this group time. If group time still has this value, it goes back to time_ms.
 	RewindFromMs int64 `protobuf:"varint,23,opt,name=rewind_from_ms,json=rewindFromMs,proto3" json:"rewind_from_ms,omitempty"`
 	// Set if it exceeds Ownership.feature_level. It holds from this entry on.
@@ -133,6 +135,13 @@ func (x *IndexEntry) GetAcceptedClock() *AcceptedClock {
 		return x.AcceptedClock
 	}
 	return nil
+}
+
+func (x *IndexEntry) GetTimeChecksum() uint64 {
+	if x != nil {
+		return x.TimeChecksum
+	}
+	return 0
 }
 
 func (x *IndexEntry) GetRewindFromMs() int64 {
@@ -744,7 +753,7 @@ var File_internal_cluster_wire_index_log_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\n" +
-	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a#internal/cluster/wire/command.proto\x1a!internal/cluster/wire/index.proto\x1a(internal/cluster/wire/index_legacy.proto\x1a'internal/cluster/wire/key_history.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xbe\b\n" +
+	"%internal/cluster/wire/index_log.proto\x12\x06certkv\x1a#internal/cluster/wire/command.proto\x1a!internal/cluster/wire/index.proto\x1a(internal/cluster/wire/index_legacy.proto\x1a'internal/cluster/wire/key_history.proto\x1a internal/cluster/wire/move.proto\x1a$internal/cluster/wire/recovery.proto\"\xe3\b\n" +
 	"\n" +
 	"IndexEntry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
@@ -752,7 +761,8 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"elapsed_ms\x18\x14 \x01(\x03R\telapsedMs\x12$\n" +
 	"\x0elatest_time_ms\x18\x15 \x01(\x03R\flatestTimeMs\x12(\n" +
 	"\x10earliest_time_ms\x18\x1d \x01(\x03R\x0eearliestTimeMs\x12<\n" +
-	"\x0eaccepted_clock\x18\x16 \x01(\v2\x15.certkv.AcceptedClockR\racceptedClock\x12$\n" +
+	"\x0eaccepted_clock\x18\x16 \x01(\v2\x15.certkv.AcceptedClockR\racceptedClock\x12#\n" +
+	"\rtime_checksum\x18( \x01(\x06R\ftimeChecksum\x12$\n" +
 	"\x0erewind_from_ms\x18\x17 \x01(\x03R\frewindFromMs\x12#\n" +
 	"\rfeature_level\x18\x18 \x01(\rR\ffeatureLevel\x12'\n" +
 	"\x0ffingerprint_key\x18\x1f \x01(\fR\x0efingerprintKey\x12\x1f\n" +

@@ -31,6 +31,7 @@ func (m *IndexEntry) CloneVT() *IndexEntry {
 	r.LatestTimeMs = m.LatestTimeMs
 	r.EarliestTimeMs = m.EarliestTimeMs
 	r.AcceptedClock = m.AcceptedClock.CloneVT()
+	r.TimeChecksum = m.TimeChecksum
 	r.RewindFromMs = m.RewindFromMs
 	r.FeatureLevel = m.FeatureLevel
 	r.BasisIndex = m.BasisIndex
@@ -405,6 +406,9 @@ func (this *IndexEntry) EqualVT(that *IndexEntry) bool {
 	if string(this.FingerprintKey) != string(that.FingerprintKey) {
 		return false
 	}
+	if this.TimeChecksum != that.TimeChecksum {
+		return false
+	}
 	if !this.HistorySettings.EqualVT(that.HistorySettings) {
 		return false
 	}
@@ -747,6 +751,14 @@ func (m *IndexEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.TimeChecksum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimeChecksum))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.FingerprintKey) > 0 {
 		i -= len(m.FingerprintKey)
@@ -1539,6 +1551,9 @@ func (m *IndexEntry) SizeVT() (n int) {
 	l = len(m.FingerprintKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TimeChecksum != 0 {
+		n += 10
 	}
 	if m.HistorySettings != nil {
 		l = m.HistorySettings.SizeVT()
@@ -2374,6 +2389,16 @@ func (m *IndexEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.FingerprintKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeChecksum", wireType)
+			}
+			m.TimeChecksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistorySettings", wireType)
@@ -4323,6 +4348,16 @@ func (m *IndexEntry) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.FingerprintKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeChecksum", wireType)
+			}
+			m.TimeChecksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimeChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistorySettings", wireType)

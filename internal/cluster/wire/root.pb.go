@@ -1092,9 +1092,13 @@ type AdminRequest struct {
 	// Asks only for AdminResponse.time.
 	IsTimeRequest bool `protobuf:"varint,7,opt,name=is_time_request,json=isTimeRequest,proto3" json:"is_time_request,omitempty"`
 	// The first deadline has passed, so the attempt may only continue work that an earlier one recorded.
-	IsRestart     bool `protobuf:"varint,45,opt,name=is_restart,json=isRestart,proto3" json:"is_restart,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestart bool `protobuf:"varint,45,opt,name=is_restart,json=isRestart,proto3" json:"is_restart,omitempty"`
+	// With is_time_request, also asks the root leader for AdminResponse.voter_times.
+	AsksVoters bool `protobuf:"varint,46,opt,name=asks_voters,json=asksVoters,proto3" json:"asks_voters,omitempty"`
+	// The deadline in the uptimes of AdminResponse.voter_times, which advance while the receiver's machine is paused.
+	VoterDeadlines []*VoterTime `protobuf:"bytes,47,rep,name=voter_deadlines,json=voterDeadlines,proto3" json:"voter_deadlines,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -1183,6 +1187,72 @@ func (x *AdminRequest) GetIsRestart() bool {
 	return false
 }
 
+func (x *AdminRequest) GetAsksVoters() bool {
+	if x != nil {
+		return x.AsksVoters
+	}
+	return false
+}
+
+func (x *AdminRequest) GetVoterDeadlines() []*VoterTime {
+	if x != nil {
+		return x.VoterDeadlines
+	}
+	return nil
+}
+
+type VoterTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Time          *ProcessTime           `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterTime) Reset() {
+	*x = VoterTime{}
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterTime) ProtoMessage() {}
+
+func (x *VoterTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterTime.ProtoReflect.Descriptor instead.
+func (*VoterTime) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VoterTime) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *VoterTime) GetTime() *ProcessTime {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 // A reading of one process's monotonic clock.
 type ProcessTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1197,7 +1267,7 @@ type ProcessTime struct {
 
 func (x *ProcessTime) Reset() {
 	*x = ProcessTime{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1279,7 @@ func (x *ProcessTime) String() string {
 func (*ProcessTime) ProtoMessage() {}
 
 func (x *ProcessTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1292,7 @@ func (x *ProcessTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessTime.ProtoReflect.Descriptor instead.
 func (*ProcessTime) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProcessTime) GetProcessId() uint64 {
@@ -1254,13 +1324,15 @@ type AdminResponse struct {
 	Time *ProcessTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	// Set with status 405.
 	AllowedMethods []string `protobuf:"bytes,10,rep,name=allowed_methods,json=allowedMethods,proto3" json:"allowed_methods,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of other voters that form a majority with the root leader. From feature level 3 on.
+	VoterTimes    []*VoterTime `protobuf:"bytes,11,rep,name=voter_times,json=voterTimes,proto3" json:"voter_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1344,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1357,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminResponse) GetStatus() uint32 {
@@ -1316,6 +1388,13 @@ func (x *AdminResponse) GetAllowedMethods() []string {
 	return nil
 }
 
+func (x *AdminResponse) GetVoterTimes() []*VoterTime {
+	if x != nil {
+		return x.VoterTimes
+	}
+	return nil
+}
+
 // Tells a surviving voter that the group's voters on node_ids will never return.
 type DeclareLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1327,7 +1406,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1418,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1431,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeclareLostRequest) GetGroupId() uint32 {
@@ -1482,7 +1561,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x14\n" +
 	"\x05nonce\x182 \x01(\x06R\x05nonce\x122\n" +
 	"\x15is_damage_uncommitted\x183 \x01(\bR\x13isDamageUncommitted\x12\x17\n" +
-	"\aterm_id\x184 \x01(\x06R\x06termId\"\xf4\x01\n" +
+	"\aterm_id\x184 \x01(\x06R\x06termId\"\xd1\x02\n" +
 	"\fAdminRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +
@@ -1492,18 +1571,26 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\bdeadline\x18\x06 \x01(\v2\x13.certkv.ProcessTimeR\bdeadline\x12&\n" +
 	"\x0fis_time_request\x18\a \x01(\bR\risTimeRequest\x12\x1d\n" +
 	"\n" +
-	"is_restart\x18- \x01(\bR\tisRestart\"b\n" +
+	"is_restart\x18- \x01(\bR\tisRestart\x12\x1f\n" +
+	"\vasks_voters\x18. \x01(\bR\n" +
+	"asksVoters\x12:\n" +
+	"\x0fvoter_deadlines\x18/ \x03(\v2\x11.certkv.VoterTimeR\x0evoterDeadlines\"M\n" +
+	"\tVoterTime\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12'\n" +
+	"\x04time\x18\x02 \x01(\v2\x13.certkv.ProcessTimeR\x04time\"b\n" +
 	"\vProcessTime\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\x8d\x01\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xc1\x01\n" +
 	"\rAdminResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12'\n" +
 	"\x04time\x18\x03 \x01(\v2\x13.certkv.ProcessTimeR\x04time\x12'\n" +
 	"\x0fallowed_methods\x18\n" +
-	" \x03(\tR\x0eallowedMethods\"J\n" +
+	" \x03(\tR\x0eallowedMethods\x122\n" +
+	"\vvoter_times\x18\v \x03(\v2\x11.certkv.VoterTimeR\n" +
+	"voterTimes\"J\n" +
 	"\x12DeclareLostRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIdsB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
@@ -1520,7 +1607,7 @@ func file_internal_cluster_wire_root_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_root_proto_rawDescData
 }
 
-var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_cluster_wire_root_proto_goTypes = []any{
 	(*RegisterRequest)(nil),    // 0: certkv.RegisterRequest
 	(*RegisterResponse)(nil),   // 1: certkv.RegisterResponse
@@ -1534,35 +1621,39 @@ var file_internal_cluster_wire_root_proto_goTypes = []any{
 	(*ReconcileOrder)(nil),     // 9: certkv.ReconcileOrder
 	(*HeartbeatResponse)(nil),  // 10: certkv.HeartbeatResponse
 	(*AdminRequest)(nil),       // 11: certkv.AdminRequest
-	(*ProcessTime)(nil),        // 12: certkv.ProcessTime
-	(*AdminResponse)(nil),      // 13: certkv.AdminResponse
-	(*DeclareLostRequest)(nil), // 14: certkv.DeclareLostRequest
-	nil,                        // 15: certkv.ControlStats.RefusedReplicaIdsEntry
-	nil,                        // 16: certkv.HeartbeatRequest.UnregisteredWritersEntry
-	nil,                        // 17: certkv.HeartbeatRequest.RepeatedWritersEntry
-	(*HistoryPoint)(nil),       // 18: certkv.HistoryPoint
+	(*VoterTime)(nil),          // 12: certkv.VoterTime
+	(*ProcessTime)(nil),        // 13: certkv.ProcessTime
+	(*AdminResponse)(nil),      // 14: certkv.AdminResponse
+	(*DeclareLostRequest)(nil), // 15: certkv.DeclareLostRequest
+	nil,                        // 16: certkv.ControlStats.RefusedReplicaIdsEntry
+	nil,                        // 17: certkv.HeartbeatRequest.UnregisteredWritersEntry
+	nil,                        // 18: certkv.HeartbeatRequest.RepeatedWritersEntry
+	(*HistoryPoint)(nil),       // 19: certkv.HistoryPoint
 }
 var file_internal_cluster_wire_root_proto_depIdxs = []int32{
-	18, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
+	19, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
 	5,  // 1: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
-	15, // 2: certkv.ControlStats.refused_replica_ids:type_name -> certkv.ControlStats.RefusedReplicaIdsEntry
+	16, // 2: certkv.ControlStats.refused_replica_ids:type_name -> certkv.ControlStats.RefusedReplicaIdsEntry
 	3,  // 3: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
 	4,  // 4: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
 	2,  // 5: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
 	6,  // 6: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
-	18, // 7: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
+	19, // 7: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
 	8,  // 8: certkv.HeartbeatRequest.store_counts:type_name -> certkv.StoreCounts
-	18, // 9: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
-	16, // 10: certkv.HeartbeatRequest.unregistered_writers:type_name -> certkv.HeartbeatRequest.UnregisteredWritersEntry
-	17, // 11: certkv.HeartbeatRequest.repeated_writers:type_name -> certkv.HeartbeatRequest.RepeatedWritersEntry
+	19, // 9: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
+	17, // 10: certkv.HeartbeatRequest.unregistered_writers:type_name -> certkv.HeartbeatRequest.UnregisteredWritersEntry
+	18, // 11: certkv.HeartbeatRequest.repeated_writers:type_name -> certkv.HeartbeatRequest.RepeatedWritersEntry
 	9,  // 12: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	12, // 13: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
-	12, // 14: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 13: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
+	12, // 14: certkv.AdminRequest.voter_deadlines:type_name -> certkv.VoterTime
+	13, // 15: certkv.VoterTime.time:type_name -> certkv.ProcessTime
+	13, // 16: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
+	12, // 17: certkv.AdminResponse.voter_times:type_name -> certkv.VoterTime
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_root_proto_init() }
@@ -1578,7 +1669,7 @@ func file_internal_cluster_wire_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_root_proto_rawDesc), len(file_internal_cluster_wire_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
