@@ -769,6 +769,17 @@ paths:
           description: The token is revoked.
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/admin/token-secret/rotate:
+    post:
+      operationId: rotateTokenSecret
+      summary: Replace the secret that signs scoped tokens
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "204":
+          description: Every scoped token is revoked.
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/admin/nodes/{name}:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -1396,6 +1407,7 @@ components:
         quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
         is_over_quota: {type: boolean}
         has_atomic_writes: {type: boolean}
+        allowed_origins: {type: array, items: {type: string}, description: "The origins whose pages may call the tenant's routes, or *."}
         usage: {$ref: "#/components/schemas/Usage"}
         retention_remaining: {$ref: "#/components/schemas/Duration"}
     Usage:
@@ -1443,6 +1455,7 @@ components:
         has_atomic_writes:
           type: boolean
           description: Keeps the tenant in one index group. A move of the tenant without a group_id waits until one group owns it.
+        allowed_origins: {type: array, items: {type: string}, description: "Origins such as https://app.example.com, or *. An empty list disables CORS."}
     CreateTokenRequest:
       type: object
       properties:

@@ -83,3 +83,8 @@ func (c *Client) CreateEdgeToken(ctx context.Context) (*Token, error) {
 func (c *Client) RevokeAdminToken(ctx context.Context, tokenID string) error {
 	return c.remove(ctx, "/tokens/"+url.PathEscape(tokenID))
 }
+
+// RotateTokenSecret replaces the secret that signs scoped tokens, which revokes all of them.
+func (c *Client) RotateTokenSecret(ctx context.Context) error {
+	return c.send(ctx, route{method: http.MethodPost, path: "/token-secret/rotate"}, nil, nil)
+}

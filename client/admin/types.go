@@ -218,6 +218,8 @@ type Tenant struct {
 	IsRateLimitClusterWide bool `json:"is_rate_limit_cluster_wide"`
 	// HasAtomicWrites keeps the tenant in one index group, and permits POST /v1/atomic.
 	HasAtomicWrites bool `json:"has_atomic_writes"`
+	// AllowedOrigins are the origins whose pages may call the tenant's routes, or "*".
+	AllowedOrigins []string `json:"allowed_origins,omitempty"`
 	// Usage is set only by GET /tenants/{name}, and only if every index group answered.
 	Usage *Usage `json:"usage,omitempty"`
 	// RetentionRemaining is the time until a deleted tenant's data is purged.
@@ -242,6 +244,8 @@ type UpdateTenantRequest struct {
 	IsRateLimitClusterWide *bool   `json:"is_rate_limit_cluster_wide,omitempty"`
 	HasAtomicWrites        *bool   `json:"has_atomic_writes,omitempty"`
 	QuotaBytes             *uint64 `json:"quota_bytes,omitempty"`
+	// AllowedOrigins replaces the list. An empty one disables CORS.
+	AllowedOrigins *[]string `json:"allowed_origins,omitempty"`
 }
 
 // CreateTokenRequest is the body of POST /tenants/{name}/tokens, and of POST /tokens, where ReadOnly makes a monitoring token.

@@ -37,6 +37,7 @@ func newTenantSetCommand() *cobra.Command {
 	var isClusterWide, hasAtomicWrites bool
 	var quota byteSize
 	var title string
+	var origins []string
 	command := newAdminCommand("set NAME", "Change a tenant's limits or title", expectArguments(1, 1), func(call *adminCall) error {
 		return show(call, display.AddTenant)(call.client.UpdateTenant(call.ctx, call.arguments[0], admin.UpdateTenantRequest{
 			RequestsPerSecond:      selectIfChanged(call.command, "rate-limit", requestsPerSecond),
@@ -44,14 +45,16 @@ func newTenantSetCommand() *cobra.Command {
 			QuotaBytes:             selectIfChanged(call.command, "quota", uint64(quota)),
 			Title:                  selectIfChanged(call.command, "title", title),
 			HasAtomicWrites:        selectIfChanged(call.command, "atomic-writes", hasAtomicWrites),
+			AllowedOrigins:         selectIfChanged(call.command, "allowed-origins", origins),
 		}))
 	})
 	command.Flags().Uint32Var(&requestsPerSecond, "rate-limit", 0, "requests per second; 0 means unlimited")
 	command.Flags().BoolVar(&isClusterWide, "cluster-wide", false, "apply the rate limit to all gateways together, not to each")
 	command.Flags().Var(&quota, "quota", "total size of keys, values and metadata, such as 10GiB; 0 means unlimited")
 	command.Flags().StringVar(&title, "title", "", "title of its Workers KV namespace")
+	command.Flags().StringSliceVar(&origins, "allowed-origins", nil, "origins whose pages may call the API, such as https://app.example.com, or *; empty disables CORS")
 	command.Flags().BoolVar(&hasAtomicWrites, "atomic-writes", false, "permit atomic writes of several keys, and wait until one index group owns the tenant")
-	command.MarkFlagsOneRequired("atomic-writes", "rate-limit", "cluster-wide", "quota", "title")
+	command.MarkFlagsOneRequired("allowed-origins", "atomic-writes", "rate-limit", "cluster-wide", "quota", "title")
 	return command
 }
 
@@ -95,6 +98,9 @@ func newAdminTokenCommand() *cobra.Command {
 		}),
 		newAdminCommand("revoke TOKEN_ID", "Revoke an admin token", expectArguments(1, 1), func(call *adminCall) error {
 			return call.confirm(call.client.RevokeAdminToken(call.ctx, call.arguments[0]), "Revoked admin token %s.", call.arguments[0])
+		}),
+		newAdminCommand("rotate-secret", "Replace the secret that signs scoped tokens, which revokes all of them", cobra.NoArgs, func(call *adminCall) error {
+			return call.confirm(call.client.RotateTokenSecret(call.ctx), "Revoked all scoped tokens.")
 		}),
 	)
 }

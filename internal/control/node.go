@@ -234,6 +234,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.ListHoldings.Handle(server, n.listHoldings)
 	wire.ConfirmPurge.Handle(server, n.confirmPurge)
 	wire.WatchTenants.Handle(server, n.watchTenants)
+	wire.CreateTokenSecret.Handle(server, n.createTokenSecret)
 	wire.Register.Handle(server, n.registerNode)
 	wire.Heartbeat.Handle(server, n.receiveHeartbeat)
 	wire.ReportRequests.Handle(server, n.receiveRequestReport)

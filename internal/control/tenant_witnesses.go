@@ -35,19 +35,16 @@ func (l *witnessedLeader) GetRemainingTime() time.Duration {
 
 // Propose also raises the epoch if command is refused, because an earlier attempt of the request may have applied it.
 func (l *witnessedLeader) Propose(ctx context.Context, command *root.Command) error {
-	switch command.Kind.(type) {
-	case *root.Command_CreateTenant, *root.Command_UpdateTenant, *root.Command_SetTenantState, *root.Command_AddToken, *root.Command_RevokeToken:
-		if len(l.GetState().Map.PlacementGroups) == 0 {
-			break // No node can hold such a map as evidence. The directory of any confirmed history supersedes this one.
-		}
-		if !l.hasProposedTenantChange {
-			l.waitForConfirmation(ctx)
-		}
-		l.hasProposedTenantChange, l.awaitsWitnesses = true, true
-		// Unlike AdvanceEpoch, an empty UpdateSettings requests no fence, which would make puts store their bodies again.
-		return l.proposer.propose(ctx, 0, command, &root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{}}})
+	// No node can hold a map without placement groups as evidence. The directory of any confirmed history supersedes this one.
+	if !command.IsDirectoryChange() || len(l.GetState().Map.PlacementGroups) == 0 {
+		return l.leader.Propose(ctx, command)
 	}
-	return l.leader.Propose(ctx, command)
+	if !l.hasProposedTenantChange {
+		l.waitForConfirmation(ctx)
+	}
+	l.hasProposedTenantChange, l.awaitsWitnesses = true, true
+	// Unlike AdvanceEpoch, an empty UpdateSettings requests no fence, which would make puts store their bodies again.
+	return l.proposer.propose(ctx, 0, command, &root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: &root.UpdateSettings{}}})
 }
 
 // waitForConfirmation gives the nodes time to contradict a new leader's history. Followers compare epochs and versions

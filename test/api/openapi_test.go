@@ -146,7 +146,8 @@ func (c *specificationChecker) findOtherGroup() uint32 {
 
 func (c *specificationChecker) checkTenants() {
 	c.checkAdmin(409, "POST", "/tenants", `{"name": "openapi"}`)
-	c.checkAdmin(200, "PATCH", "/tenants/openapi", `{"requests_per_second": 100, "quota_bytes": 1000}`)
+	c.checkAdmin(200, "PATCH", "/tenants/openapi", `{"requests_per_second": 100, "quota_bytes": 1000, "allowed_origins": ["http://openapi.test"]}`)
+	c.checkAdmin(204, "POST", "/token-secret/rotate", "")
 	c.checkAdmin(200, "DELETE", "/tenants/openapi", "")
 	c.checkAdmin(200, "GET", "/tenants", "")
 	c.checkAdmin(200, "POST", "/tenants/openapi/restore", "")

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -46,6 +47,9 @@ func AddTenant(table *Table, tenant *admin.Tenant) {
 	table.AddRow("rate limit", describeRateLimit(tenant))
 	if tenant.HasAtomicWrites {
 		table.AddRow("atomic writes", "enabled")
+	}
+	if len(tenant.AllowedOrigins) > 0 {
+		table.AddRow("allowed origins", strings.Join(tenant.AllowedOrigins, ","))
 	}
 	table.AddRow()
 	AddTokens(table, &admin.TokenList{Tokens: tenant.Tokens})

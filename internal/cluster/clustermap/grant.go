@@ -50,6 +50,8 @@ type Grant struct {
 	IsReadOnly bool
 	// IsEdge marks a token that acts as the token of any tenant that a request names.
 	IsEdge bool
+	// Scope is nil unless the token is a scoped token. The other fields are then those of its parent.
+	Scope *Scope
 }
 
 // IsAdmin reports whether the token is an admin token.

@@ -18,6 +18,7 @@ type tenantTable struct {
 	grants map[TokenHash]storedGrant
 	// accounts has the active tenants, for the requests that name one by its id.
 	accounts map[uint64]storedAccount
+	origins  originTable
 	// history lists records by version, superseded ones and removals included, so that a delta needs no full scan.
 	history []tenantVersion
 	// history has every removal after minBaseVersion. lastRemovalVersion is at least the version of any removal.
@@ -49,7 +50,7 @@ type storedGrant struct {
 func newTenantTable(minBaseVersion uint64) *tenantTable {
 	return &tenantTable{
 		byID: map[uint64]textSpan{}, byName: map[[sha256.Size]byte]uint64{}, grants: map[TokenHash]storedGrant{},
-		accounts: map[uint64]storedAccount{}, minBaseVersion: minBaseVersion, lastRemovalVersion: minBaseVersion,
+		accounts: map[uint64]storedAccount{}, origins: originTable{}, minBaseVersion: minBaseVersion, lastRemovalVersion: minBaseVersion,
 	}
 }
 
@@ -64,7 +65,7 @@ func (t *tenantTable) getText(span textSpan) string { return t.text.String()[spa
 
 func (t *tenantTable) findGrant(hash TokenHash) (Grant, bool) {
 	stored, ok := t.grants[hash]
-	return Grant{t.decodeAccount(stored.storedAccount), t.getText(stored.tokenID), stored.isReadOnly, stored.isEdge}, ok
+	return Grant{t.decodeAccount(stored.storedAccount), t.getText(stored.tokenID), stored.isReadOnly, stored.isEdge, nil}, ok
 }
 
 func (t *tenantTable) decodeAccount(stored storedAccount) Account {
@@ -92,8 +93,10 @@ func (t *tenantTable) replaceTenant(tenant *wire.Tenant) {
 	}
 	var tokens []*wire.Token
 	delete(t.accounts, tenant.Id)
+	t.origins.removeTenant(previous)
 	if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE {
 		t.byName[hashName(tenant.Name)], tokens = tenant.Id, tenant.Tokens
+		t.origins.addTenant(tenant)
 		t.accounts[tenant.Id] = storedAccount{
 			tenant.Id, tenant.QuotaBytes, t.appendText(tenant.Name), tenant.RequestsPerSecond, tenant.IsOverQuota, tenant.IsRateLimitClusterWide,
 		}

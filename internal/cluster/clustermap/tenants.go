@@ -17,6 +17,7 @@ type Tenants struct {
 	replaced    chan struct{}
 	table       *tenantTable
 	adminTokens []*wire.Token
+	tokenSecret string
 }
 
 // NewTenants returns an empty directory with version 0.
@@ -36,6 +37,13 @@ func (t *Tenants) FindGrant(hash TokenHash) (Grant, bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.table.findGrant(hash)
+}
+
+// GetTokenSecret returns the secret that signs scoped tokens, or "" if the cluster has none yet.
+func (t *Tenants) GetTokenSecret() string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.tokenSecret
 }
 
 // FindAccount returns the account of the active tenant with that id. Unlike FindByID, it does not allocate.
@@ -123,7 +131,7 @@ func (t *Tenants) Apply(delta *wire.TenantDelta) error {
 	if t.table != previous || !slices.EqualFunc(t.adminTokens, delta.AdminTokens, hasEqualHash) {
 		t.table.replaceGrants(t.adminTokens, delta.AdminTokens, storedAccount{})
 	}
-	t.version, t.adminTokens = delta.Version, delta.AdminTokens
+	t.version, t.adminTokens, t.tokenSecret = delta.Version, delta.AdminTokens, string(delta.TokenSecret)
 	close(t.replaced)
 	t.replaced = make(chan struct{})
 	return nil
@@ -139,7 +147,7 @@ func (t *Tenants) BuildDelta(baseVersion uint64) *wire.TenantDelta {
 	if baseVersion < t.table.minBaseVersion {
 		baseVersion = 0
 	}
-	delta := &wire.TenantDelta{BaseVersion: baseVersion, Version: t.version, Tenants: t.table.selectChanged(baseVersion)}
+	delta := &wire.TenantDelta{BaseVersion: baseVersion, Version: t.version, Tenants: t.table.selectChanged(baseVersion), TokenSecret: []byte(t.tokenSecret)}
 	for _, token := range t.adminTokens {
 		delta.AdminTokens = append(delta.AdminTokens, token.CloneVT())
 	}

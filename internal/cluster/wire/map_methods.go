@@ -12,5 +12,8 @@ var (
 	WatchTenants = rpc.NewMethod[WatchTenantsRequest, WatchTenantsResponse](2, "WatchTenants", rpc.LaneBulk, rpc.FromGateway|rpc.FromControl)
 )
 
+// CreateTokenSecret is served by the root leader. It keeps a secret that exists.
+var CreateTokenSecret = rpc.NewMethod[Empty, Empty](9, "CreateTokenSecret", rpc.LaneBulk, rpc.FromGateway)
+
 // GetDiagnostics is served by control and storage nodes.
 var GetDiagnostics = rpc.NewMethod[DiagnosticsRequest, DiagnosticsResponse](3, "GetDiagnostics", rpc.LaneBulk, rpc.FromGateway)

@@ -178,8 +178,10 @@ type Tenant struct {
 	ModifiedVersion uint64 `protobuf:"varint,15,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
 	// One index group owns all of its keys, or will soon. From feature level 3 on.
 	HasAtomicWrites bool `protobuf:"varint,30,opt,name=has_atomic_writes,json=hasAtomicWrites,proto3" json:"has_atomic_writes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The origins whose pages may call the tenant's routes, or "*". From feature level 3 on.
+	AllowedOrigins []string `protobuf:"bytes,16,rep,name=allowed_origins,json=allowedOrigins,proto3" json:"allowed_origins,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -303,6 +305,13 @@ func (x *Tenant) GetHasAtomicWrites() bool {
 	return false
 }
 
+func (x *Tenant) GetAllowedOrigins() []string {
+	if x != nil {
+		return x.AllowedOrigins
+	}
+	return nil
+}
+
 // The tenants that changed after base_version. With base_version 0, it replaces the receiver's directory.
 type TenantDelta struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -310,7 +319,9 @@ type TenantDelta struct {
 	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Tenants     []*Tenant              `protobuf:"bytes,3,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// Always complete.
-	AdminTokens   []*Token `protobuf:"bytes,4,rep,name=admin_tokens,json=adminTokens,proto3" json:"admin_tokens,omitempty"`
+	AdminTokens []*Token `protobuf:"bytes,4,rep,name=admin_tokens,json=adminTokens,proto3" json:"admin_tokens,omitempty"`
+	// Signs scoped tokens. Empty until the first is requested, from feature level 3 on. No backup may have it.
+	TokenSecret   []byte `protobuf:"bytes,5,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +380,13 @@ func (x *TenantDelta) GetTenants() []*Tenant {
 func (x *TenantDelta) GetAdminTokens() []*Token {
 	if x != nil {
 		return x.AdminTokens
+	}
+	return nil
+}
+
+func (x *TenantDelta) GetTokenSecret() []byte {
+	if x != nil {
+		return x.TokenSecret
 	}
 	return nil
 }
@@ -581,7 +599,7 @@ const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x04 \x01(\x03R\tcreatedAt\x12\x17\n" +
-	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xd6\x03\n" +
+	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xff\x03\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -597,12 +615,14 @@ const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05title\x18\r \x01(\tR\x05title\x12)\n" +
 	"\x10modified_version\x18\x0f \x01(\x04R\x0fmodifiedVersion\x12*\n" +
-	"\x11has_atomic_writes\x18\x1e \x01(\bR\x0fhasAtomicWrites\"\xa6\x01\n" +
+	"\x11has_atomic_writes\x18\x1e \x01(\bR\x0fhasAtomicWrites\x12'\n" +
+	"\x0fallowed_origins\x18\x10 \x03(\tR\x0eallowedOrigins\"\xc9\x01\n" +
 	"\vTenantDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12(\n" +
 	"\atenants\x18\x03 \x03(\v2\x0e.certkv.TenantR\atenants\x120\n" +
-	"\fadmin_tokens\x18\x04 \x03(\v2\r.certkv.TokenR\vadminTokens\"|\n" +
+	"\fadmin_tokens\x18\x04 \x03(\v2\r.certkv.TokenR\vadminTokens\x12!\n" +
+	"\ftoken_secret\x18\x05 \x01(\fR\vtokenSecret\"|\n" +
 	"\x13WatchTenantsRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12'\n" +

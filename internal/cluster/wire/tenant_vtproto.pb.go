@@ -70,6 +70,11 @@ func (m *Tenant) CloneVT() *Tenant {
 		}
 		r.Tokens = tmpContainer
 	}
+	if rhs := m.AllowedOrigins; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AllowedOrigins = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -101,6 +106,11 @@ func (m *TenantDelta) CloneVT() *TenantDelta {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.AdminTokens = tmpContainer
+	}
+	if rhs := m.TokenSecret; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TokenSecret = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -272,6 +282,15 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 	if this.ModifiedVersion != that.ModifiedVersion {
 		return false
 	}
+	if len(this.AllowedOrigins) != len(that.AllowedOrigins) {
+		return false
+	}
+	for i, vx := range this.AllowedOrigins {
+		vy := that.AllowedOrigins[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.HasAtomicWrites != that.HasAtomicWrites {
 		return false
 	}
@@ -330,6 +349,9 @@ func (this *TenantDelta) EqualVT(that *TenantDelta) bool {
 				return false
 			}
 		}
+	}
+	if string(this.TokenSecret) != string(that.TokenSecret) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -559,6 +581,17 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.AllowedOrigins) > 0 {
+		for iNdEx := len(m.AllowedOrigins) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AllowedOrigins[iNdEx])
+			copy(dAtA[i:], m.AllowedOrigins[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AllowedOrigins[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.ModifiedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedVersion))
 		i--
@@ -674,6 +707,13 @@ func (m *TenantDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TokenSecret) > 0 {
+		i -= len(m.TokenSecret)
+		copy(dAtA[i:], m.TokenSecret)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TokenSecret)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.AdminTokens) > 0 {
 		for iNdEx := len(m.AdminTokens) - 1; iNdEx >= 0; iNdEx-- {
@@ -992,6 +1032,12 @@ func (m *Tenant) SizeVT() (n int) {
 	if m.ModifiedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedVersion))
 	}
+	if len(m.AllowedOrigins) > 0 {
+		for _, s := range m.AllowedOrigins {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.HasAtomicWrites {
 		n += 3
 	}
@@ -1022,6 +1068,10 @@ func (m *TenantDelta) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.TokenSecret)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1574,6 +1624,38 @@ func (m *Tenant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowedOrigins", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AllowedOrigins = append(m.AllowedOrigins, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasAtomicWrites", wireType)
@@ -1757,6 +1839,40 @@ func (m *TenantDelta) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.AdminTokens = append(m.AdminTokens, &Token{})
 			if err := m.AdminTokens[len(m.AdminTokens)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenSecret = append(m.TokenSecret[:0], dAtA[iNdEx:postIndex]...)
+			if m.TokenSecret == nil {
+				m.TokenSecret = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2796,6 +2912,42 @@ func (m *Tenant) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowedOrigins", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AllowedOrigins = append(m.AllowedOrigins, stringValue)
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasAtomicWrites", wireType)
@@ -2980,6 +3132,37 @@ func (m *TenantDelta) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if err := m.AdminTokens[len(m.AdminTokens)-1].unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TokenSecret = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -22,6 +22,7 @@ const (
 
 func getCatalog(c *call) (int, any, error) {
 	directory := c.state.Tenants.BuildDelta(0)
+	directory.TokenSecret = nil // With it and the tokens' hashes, the reader of a backup could sign scoped tokens.
 	directory.Tenants = slices.DeleteFunc(directory.Tenants, func(tenant *wire.Tenant) bool {
 		return tenant.State != wire.TenantState_TENANT_STATE_ACTIVE
 	})
@@ -89,7 +90,8 @@ func (c *call) importTenant(saved *wire.Tenant, request *api.ImportDirectoryRequ
 	if saved.Id != 0 {
 		return saved.Id, nil
 	}
-	if err := cmp.Or(checkTenantName(saved.Name), c.checkAtomicWrites(saved.HasAtomicWrites), c.checkRateLimitScope(saved.IsRateLimitClusterWide)); err != nil {
+	if err := cmp.Or(checkTenantName(saved.Name), c.checkAtomicWrites(saved.HasAtomicWrites), c.checkRateLimitScope(saved.IsRateLimitClusterWide),
+		c.checkOrigins(saved.AllowedOrigins)); err != nil {
 		return 0, err
 	}
 	tenant := saved.CloneVT()

@@ -102,6 +102,7 @@ func NewServer(router *routing.Router, nodeCredentials *credentials.Node, gatewa
 		"/tenants/{name}/tokens/{id}": {http.MethodDelete: revokeToken},
 		"/usage":                      {http.MethodGet: listUsage},
 		"/tokens":                     {http.MethodGet: listAdminTokens, http.MethodPost: createToken},
+		"/token-secret/rotate":        {http.MethodPost: withoutFields(rotateTokenSecret)},
 		"/tokens/{id}":                {http.MethodDelete: revokeToken},
 	} {
 		server.mux.HandleFunc(pathPrefix+path, func(writer http.ResponseWriter, _ *http.Request) { writer.(*routeMatch).endpoints = endpoints })

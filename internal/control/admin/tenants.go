@@ -50,7 +50,7 @@ func (c *call) describeTenant(tenant *wire.Tenant) api.Tenant {
 	described := api.Tenant{
 		ID: fmt.Sprintf("%016x", tenant.Id), Name: tenant.Name, State: api.TenantActive, Tokens: describeTokens(tenant.Tokens),
 		RequestsPerSecond: tenant.RequestsPerSecond, QuotaBytes: tenant.QuotaBytes, IsOverQuota: tenant.IsOverQuota, Title: tenant.Title,
-		IsRateLimitClusterWide: tenant.IsRateLimitClusterWide, HasAtomicWrites: tenant.HasAtomicWrites,
+		IsRateLimitClusterWide: tenant.IsRateLimitClusterWide, HasAtomicWrites: tenant.HasAtomicWrites, AllowedOrigins: tenant.AllowedOrigins,
 	}
 	if tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
 		remaining := time.Duration(c.state.GetRetentionRemainingMs(tenant, c.leader.GetClockMs())) * time.Millisecond
@@ -166,6 +166,12 @@ func updateTenant(c *call) (int, any, error) {
 	if c.state.Map.HasFeatureLevel(release.FeatureLevel3) {
 		update.HasAtomicWrites = request.HasAtomicWrites
 	} else if err := c.checkAtomicWrites(request.HasAtomicWrites != nil && *request.HasAtomicWrites); err != nil {
+		return 0, nil, err
+	}
+	if origins := request.AllowedOrigins; origins != nil && !slices.Equal(*origins, tenant.AllowedOrigins) {
+		update.AllowedOrigins = &root.OriginList{Origins: *origins}
+	}
+	if err := c.checkOrigins(update.AllowedOrigins.GetOrigins()); err != nil {
 		return 0, nil, err
 	}
 	if request.QuotaBytes != nil {

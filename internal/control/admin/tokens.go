@@ -96,3 +96,13 @@ func revokeToken(c *call) (int, any, error) {
 func listAdminTokens(c *call) (int, any, error) {
 	return http.StatusOK, api.TokenList{Tokens: describeTokens(c.state.Header.AdminTokens)}, nil
 }
+
+// rotateTokenSecret revokes every scoped token.
+func rotateTokenSecret(c *call) (int, any, error) {
+	if !c.state.Map.HasFeatureLevel(release.FeatureLevel3) {
+		return 0, nil, root.Refuse(root.ReasonConflict, "feature level is %d, and scoped tokens need level %d; finish the upgrade first",
+			c.state.Map.Settings.GetFeatureLevel(), release.FeatureLevel3)
+	}
+	change := &root.SetTokenSecret{Secret: c.deriveBytes("token secret")[:clustermap.TokenSecretSize], IsRotation: true}
+	return http.StatusNoContent, nil, c.confirmRevocation(c.propose(&root.Command{Kind: &root.Command_SetTokenSecret{SetTokenSecret: change}}))
+}

@@ -122,8 +122,7 @@ func (t *transaction) checkTenantVersion(command *Command) error {
 	if t.Header.TenantVersion != minConfirmedTenantVersion-1 || !t.HasFeatureLevel(release.FeatureLevel3) {
 		return nil
 	}
-	switch command.Kind.(type) {
-	case *Command_CreateTenant, *Command_UpdateTenant, *Command_SetTenantState, *Command_AddToken, *Command_RevokeToken:
+	if command.IsDirectoryChange() {
 		return Refuse(ReasonConflict, "tenants and tokens have changed %d times without storage nodes, which is the limit; start the storage nodes",
 			t.Header.TenantVersion)
 	}

@@ -113,7 +113,7 @@ func getRecordSpan(kind byte, id uint64) *wire.Span {
 func (s *Salvager) getWrittenSpan(command *Command) *wire.Span {
 	switch kind := command.Kind.(type) {
 	case *Command_AdvanceEpoch, *Command_PublishFloor, *Command_UpdateSettings, *Command_CheckHistory, *Command_ConfirmHistory,
-		*Command_SupersedeEpoch, *Command_UpdateGateways:
+		*Command_SupersedeEpoch, *Command_UpdateGateways, *Command_SetTokenSecret:
 		return getRecordSpan(kindHeader, 0)
 	case *Command_RegisterNode, *Command_SetNodeState, *Command_UpdateNodes:
 		return salvage.GetKindSpan(kindNode, kindNode)

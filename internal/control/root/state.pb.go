@@ -51,8 +51,10 @@ type Header struct {
 	// The last unix_ms of an entry. It only describes the histories of a halted group.
 	UnixMs int64 `protobuf:"varint,60,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Sorted by node_id. These fields need feature level 3.
-	Gateways      []*GatewayProgress `protobuf:"bytes,26,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	RecentPass    *RecentPass        `protobuf:"bytes,27,opt,name=recent_pass,json=recentPass,proto3" json:"recent_pass,omitempty"`
+	Gateways   []*GatewayProgress `protobuf:"bytes,26,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	RecentPass *RecentPass        `protobuf:"bytes,27,opt,name=recent_pass,json=recentPass,proto3" json:"recent_pass,omitempty"`
+	// That of certkv.TenantDelta.
+	TokenSecret   []byte `protobuf:"bytes,61,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *Header) GetGateways() []*GatewayProgress {
 func (x *Header) GetRecentPass() *RecentPass {
 	if x != nil {
 		return x.RecentPass
+	}
+	return nil
+}
+
+func (x *Header) GetTokenSecret() []byte {
+	if x != nil {
+		return x.TokenSecret
 	}
 	return nil
 }
@@ -612,6 +621,7 @@ type Command struct {
 	//	*Command_SetTenantState
 	//	*Command_AddToken
 	//	*Command_RevokeToken
+	//	*Command_SetTokenSecret
 	//	*Command_AddRequestCounts
 	//	*Command_CheckHistory
 	//	*Command_ConfirmHistory
@@ -954,6 +964,15 @@ func (x *Command) GetRevokeToken() *RevokeToken {
 	return nil
 }
 
+func (x *Command) GetSetTokenSecret() *SetTokenSecret {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetTokenSecret); ok {
+			return x.SetTokenSecret
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAddRequestCounts() *AddRequestCounts {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AddRequestCounts); ok {
@@ -1128,6 +1147,11 @@ type Command_RevokeToken struct {
 	RevokeToken *RevokeToken `protobuf:"bytes,25,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
 
+type Command_SetTokenSecret struct {
+	// From feature level 3 on.
+	SetTokenSecret *SetTokenSecret `protobuf:"bytes,61,opt,name=set_token_secret,json=setTokenSecret,proto3,oneof"`
+}
+
 type Command_AddRequestCounts struct {
 	AddRequestCounts *AddRequestCounts `protobuf:"bytes,84,opt,name=add_request_counts,json=addRequestCounts,proto3,oneof"`
 }
@@ -1209,6 +1233,8 @@ func (*Command_SetTenantState) isCommand_Kind() {}
 func (*Command_AddToken) isCommand_Kind() {}
 
 func (*Command_RevokeToken) isCommand_Kind() {}
+
+func (*Command_SetTokenSecret) isCommand_Kind() {}
 
 func (*Command_AddRequestCounts) isCommand_Kind() {}
 
@@ -2512,7 +2538,8 @@ type UpdateTenant struct {
 	ValueBytes *uint64 `protobuf:"varint,4,opt,name=value_bytes,json=valueBytes,proto3,oneof" json:"value_bytes,omitempty"`
 	Title      *string `protobuf:"bytes,13,opt,name=title,proto3,oneof" json:"title,omitempty"`
 	// From feature level 3 on.
-	HasAtomicWrites *bool `protobuf:"varint,30,opt,name=has_atomic_writes,json=hasAtomicWrites,proto3,oneof" json:"has_atomic_writes,omitempty"`
+	HasAtomicWrites *bool       `protobuf:"varint,30,opt,name=has_atomic_writes,json=hasAtomicWrites,proto3,oneof" json:"has_atomic_writes,omitempty"`
+	AllowedOrigins  *OriginList `protobuf:"bytes,16,opt,name=allowed_origins,json=allowedOrigins,proto3" json:"allowed_origins,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2596,6 +2623,110 @@ func (x *UpdateTenant) GetHasAtomicWrites() bool {
 	return false
 }
 
+func (x *UpdateTenant) GetAllowedOrigins() *OriginList {
+	if x != nil {
+		return x.AllowedOrigins
+	}
+	return nil
+}
+
+type OriginList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origins       []string               `protobuf:"bytes,1,rep,name=origins,proto3" json:"origins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OriginList) Reset() {
+	*x = OriginList{}
+	mi := &file_internal_control_root_state_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OriginList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OriginList) ProtoMessage() {}
+
+func (x *OriginList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OriginList.ProtoReflect.Descriptor instead.
+func (*OriginList) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *OriginList) GetOrigins() []string {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
+type SetTokenSecret struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Secret []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Without it, a secret that exists is kept.
+	IsRotation    bool `protobuf:"varint,2,opt,name=is_rotation,json=isRotation,proto3" json:"is_rotation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTokenSecret) Reset() {
+	*x = SetTokenSecret{}
+	mi := &file_internal_control_root_state_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTokenSecret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTokenSecret) ProtoMessage() {}
+
+func (x *SetTokenSecret) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_root_state_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTokenSecret.ProtoReflect.Descriptor instead.
+func (*SetTokenSecret) Descriptor() ([]byte, []int) {
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SetTokenSecret) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *SetTokenSecret) GetIsRotation() bool {
+	if x != nil {
+		return x.IsRotation
+	}
+	return false
+}
+
 type SetTenantState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	TenantId uint64                 `protobuf:"fixed64,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
@@ -2608,7 +2739,7 @@ type SetTenantState struct {
 
 func (x *SetTenantState) Reset() {
 	*x = SetTenantState{}
-	mi := &file_internal_control_root_state_proto_msgTypes[29]
+	mi := &file_internal_control_root_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2751,7 @@ func (x *SetTenantState) String() string {
 func (*SetTenantState) ProtoMessage() {}
 
 func (x *SetTenantState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[29]
+	mi := &file_internal_control_root_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2764,7 @@ func (x *SetTenantState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantState.ProtoReflect.Descriptor instead.
 func (*SetTenantState) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetTenantState) GetTenantId() uint64 {
@@ -2668,7 +2799,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[30]
+	mi := &file_internal_control_root_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2811,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[30]
+	mi := &file_internal_control_root_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2824,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddToken) GetTenantId() uint64 {
@@ -2720,7 +2851,7 @@ type RevokeToken struct {
 
 func (x *RevokeToken) Reset() {
 	*x = RevokeToken{}
-	mi := &file_internal_control_root_state_proto_msgTypes[31]
+	mi := &file_internal_control_root_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2863,7 @@ func (x *RevokeToken) String() string {
 func (*RevokeToken) ProtoMessage() {}
 
 func (x *RevokeToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[31]
+	mi := &file_internal_control_root_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2876,7 @@ func (x *RevokeToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeToken.ProtoReflect.Descriptor instead.
 func (*RevokeToken) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeToken) GetTenantId() uint64 {
@@ -2776,7 +2907,7 @@ type ReportID struct {
 
 func (x *ReportID) Reset() {
 	*x = ReportID{}
-	mi := &file_internal_control_root_state_proto_msgTypes[32]
+	mi := &file_internal_control_root_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2919,7 @@ func (x *ReportID) String() string {
 func (*ReportID) ProtoMessage() {}
 
 func (x *ReportID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[32]
+	mi := &file_internal_control_root_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2932,7 @@ func (x *ReportID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportID.ProtoReflect.Descriptor instead.
 func (*ReportID) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReportID) GetNodeId() uint32 {
@@ -2843,7 +2974,7 @@ type AddRequestCounts struct {
 
 func (x *AddRequestCounts) Reset() {
 	*x = AddRequestCounts{}
-	mi := &file_internal_control_root_state_proto_msgTypes[33]
+	mi := &file_internal_control_root_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2986,7 @@ func (x *AddRequestCounts) String() string {
 func (*AddRequestCounts) ProtoMessage() {}
 
 func (x *AddRequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[33]
+	mi := &file_internal_control_root_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2999,7 @@ func (x *AddRequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddRequestCounts.ProtoReflect.Descriptor instead.
 func (*AddRequestCounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddRequestCounts) GetReportIds() []*ReportID {
@@ -2897,7 +3028,7 @@ type RecentTotals struct {
 
 func (x *RecentTotals) Reset() {
 	*x = RecentTotals{}
-	mi := &file_internal_control_root_state_proto_msgTypes[34]
+	mi := &file_internal_control_root_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3040,7 @@ func (x *RecentTotals) String() string {
 func (*RecentTotals) ProtoMessage() {}
 
 func (x *RecentTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_root_state_proto_msgTypes[34]
+	mi := &file_internal_control_root_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3053,7 @@ func (x *RecentTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentTotals.ProtoReflect.Descriptor instead.
 func (*RecentTotals) Descriptor() ([]byte, []int) {
-	return file_internal_control_root_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_root_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecentTotals) GetSequence() uint64 {
@@ -2943,7 +3074,7 @@ var File_internal_control_root_state_proto protoreflect.FileDescriptor
 
 const file_internal_control_root_state_proto_rawDesc = "" +
 	"\n" +
-	"!internal/control/root/state.proto\x12\vcertkv.root\x1a!internal/cluster/wire/index.proto\x1a\x1finternal/cluster/wire/map.proto\x1a$internal/cluster/wire/metering.proto\x1a$internal/cluster/wire/recovery.proto\x1a\"internal/cluster/wire/tenant.proto\"\x94\x06\n" +
+	"!internal/control/root/state.proto\x12\vcertkv.root\x1a!internal/cluster/wire/index.proto\x1a\x1finternal/cluster/wire/map.proto\x1a$internal/cluster/wire/metering.proto\x1a$internal/cluster/wire/recovery.proto\x1a\"internal/cluster/wire/tenant.proto\"\xb7\x06\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -2969,7 +3100,8 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\aunix_ms\x18< \x01(\x03R\x06unixMs\x128\n" +
 	"\bgateways\x18\x1a \x03(\v2\x1c.certkv.root.GatewayProgressR\bgateways\x128\n" +
 	"\vrecent_pass\x18\x1b \x01(\v2\x17.certkv.root.RecentPassR\n" +
-	"recentPass\"\xb1\x01\n" +
+	"recentPass\x12!\n" +
+	"\ftoken_secret\x18= \x01(\fR\vtokenSecret\"\xb1\x01\n" +
 	"\x0fGatewayProgress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12#\n" +
@@ -3000,7 +3132,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\tbranch_id\x18\n" +
 	" \x01(\x06R\bbranchId\x12#\n" +
 	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12\x17\n" +
-	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\xd5\x12\n" +
+	"\aunix_ms\x18< \x01(\x03R\x06unixMs\"\x9e\x13\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12\x1f\n" +
@@ -3049,7 +3181,8 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\rupdate_tenant\x18\x16 \x01(\v2\x19.certkv.root.UpdateTenantH\x00R\fupdateTenant\x12G\n" +
 	"\x10set_tenant_state\x18\x17 \x01(\v2\x1b.certkv.root.SetTenantStateH\x00R\x0esetTenantState\x124\n" +
 	"\tadd_token\x18\x18 \x01(\v2\x15.certkv.root.AddTokenH\x00R\baddToken\x12=\n" +
-	"\frevoke_token\x18\x19 \x01(\v2\x18.certkv.root.RevokeTokenH\x00R\vrevokeToken\x12M\n" +
+	"\frevoke_token\x18\x19 \x01(\v2\x18.certkv.root.RevokeTokenH\x00R\vrevokeToken\x12G\n" +
+	"\x10set_token_secret\x18= \x01(\v2\x1b.certkv.root.SetTokenSecretH\x00R\x0esetTokenSecret\x12M\n" +
 	"\x12add_request_counts\x18T \x01(\v2\x1d.certkv.root.AddRequestCountsH\x00R\x10addRequestCounts\x12@\n" +
 	"\rcheck_history\x18( \x01(\v2\x19.certkv.root.CheckHistoryH\x00R\fcheckHistory\x128\n" +
 	"\x0fconfirm_history\x18) \x01(\v2\r.certkv.EmptyH\x00R\x0econfirmHistory\x127\n" +
@@ -3163,7 +3296,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\rSaveMoveState\x12+\n" +
 	"\x11expected_revision\x18\x01 \x01(\x04R\x10expectedRevision\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
-	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\xb0\x03\n" +
+	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\xf2\x03\n" +
 	"\fUpdateTenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x123\n" +
 	"\x13requests_per_second\x18\x02 \x01(\rH\x00R\x11requestsPerSecond\x88\x01\x01\x12?\n" +
@@ -3174,13 +3307,21 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\vvalue_bytes\x18\x04 \x01(\x04H\x03R\n" +
 	"valueBytes\x88\x01\x01\x12\x19\n" +
 	"\x05title\x18\r \x01(\tH\x04R\x05title\x88\x01\x01\x12/\n" +
-	"\x11has_atomic_writes\x18\x1e \x01(\bH\x05R\x0fhasAtomicWrites\x88\x01\x01B\x16\n" +
+	"\x11has_atomic_writes\x18\x1e \x01(\bH\x05R\x0fhasAtomicWrites\x88\x01\x01\x12@\n" +
+	"\x0fallowed_origins\x18\x10 \x01(\v2\x17.certkv.root.OriginListR\x0eallowedOriginsB\x16\n" +
 	"\x14_requests_per_secondB\x1d\n" +
 	"\x1b_is_rate_limit_cluster_wideB\x0e\n" +
 	"\f_quota_bytesB\x0e\n" +
 	"\f_value_bytesB\b\n" +
 	"\x06_titleB\x14\n" +
-	"\x12_has_atomic_writes\"u\n" +
+	"\x12_has_atomic_writes\"&\n" +
+	"\n" +
+	"OriginList\x12\x18\n" +
+	"\aorigins\x18\x01 \x03(\tR\aorigins\"I\n" +
+	"\x0eSetTokenSecret\x12\x16\n" +
+	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1f\n" +
+	"\vis_rotation\x18\x02 \x01(\bR\n" +
+	"isRotation\"u\n" +
 	"\x0eSetTenantState\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12)\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x13.certkv.TenantStateR\x05state\x12\x1b\n" +
@@ -3216,7 +3357,7 @@ func file_internal_control_root_state_proto_rawDescGZIP() []byte {
 	return file_internal_control_root_state_proto_rawDescData
 }
 
-var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_control_root_state_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_control_root_state_proto_goTypes = []any{
 	(*Header)(nil),                 // 0: certkv.root.Header
 	(*GatewayProgress)(nil),        // 1: certkv.root.GatewayProgress
@@ -3247,42 +3388,44 @@ var file_internal_control_root_state_proto_goTypes = []any{
 	(*SetPreferredLeader)(nil),     // 26: certkv.root.SetPreferredLeader
 	(*SaveMoveState)(nil),          // 27: certkv.root.SaveMoveState
 	(*UpdateTenant)(nil),           // 28: certkv.root.UpdateTenant
-	(*SetTenantState)(nil),         // 29: certkv.root.SetTenantState
-	(*AddToken)(nil),               // 30: certkv.root.AddToken
-	(*RevokeToken)(nil),            // 31: certkv.root.RevokeToken
-	(*ReportID)(nil),               // 32: certkv.root.ReportID
-	(*AddRequestCounts)(nil),       // 33: certkv.root.AddRequestCounts
-	(*RecentTotals)(nil),           // 34: certkv.root.RecentTotals
-	(*wire.Settings)(nil),          // 35: certkv.Settings
-	(*wire.Token)(nil),             // 36: certkv.Token
-	(*wire.History)(nil),           // 37: certkv.History
-	(*wire.Node)(nil),              // 38: certkv.Node
-	(*wire.Empty)(nil),             // 39: certkv.Empty
-	(*wire.ReplicaMembership)(nil), // 40: certkv.ReplicaMembership
-	(*wire.Tenant)(nil),            // 41: certkv.Tenant
-	(*wire.Span)(nil),              // 42: certkv.Span
-	(*wire.MapDelta)(nil),          // 43: certkv.MapDelta
-	(wire.NodeState)(0),            // 44: certkv.NodeState
-	(*wire.HistoryPoint)(nil),      // 45: certkv.HistoryPoint
-	(*wire.Route)(nil),             // 46: certkv.Route
-	(wire.TenantState)(0),          // 47: certkv.TenantState
-	(*wire.ProcessStart)(nil),      // 48: certkv.ProcessStart
-	(*wire.RequestCounts)(nil),     // 49: certkv.RequestCounts
+	(*OriginList)(nil),             // 29: certkv.root.OriginList
+	(*SetTokenSecret)(nil),         // 30: certkv.root.SetTokenSecret
+	(*SetTenantState)(nil),         // 31: certkv.root.SetTenantState
+	(*AddToken)(nil),               // 32: certkv.root.AddToken
+	(*RevokeToken)(nil),            // 33: certkv.root.RevokeToken
+	(*ReportID)(nil),               // 34: certkv.root.ReportID
+	(*AddRequestCounts)(nil),       // 35: certkv.root.AddRequestCounts
+	(*RecentTotals)(nil),           // 36: certkv.root.RecentTotals
+	(*wire.Settings)(nil),          // 37: certkv.Settings
+	(*wire.Token)(nil),             // 38: certkv.Token
+	(*wire.History)(nil),           // 39: certkv.History
+	(*wire.Node)(nil),              // 40: certkv.Node
+	(*wire.Empty)(nil),             // 41: certkv.Empty
+	(*wire.ReplicaMembership)(nil), // 42: certkv.ReplicaMembership
+	(*wire.Tenant)(nil),            // 43: certkv.Tenant
+	(*wire.Span)(nil),              // 44: certkv.Span
+	(*wire.MapDelta)(nil),          // 45: certkv.MapDelta
+	(wire.NodeState)(0),            // 46: certkv.NodeState
+	(*wire.HistoryPoint)(nil),      // 47: certkv.HistoryPoint
+	(*wire.Route)(nil),             // 48: certkv.Route
+	(wire.TenantState)(0),          // 49: certkv.TenantState
+	(*wire.ProcessStart)(nil),      // 50: certkv.ProcessStart
+	(*wire.RequestCounts)(nil),     // 51: certkv.RequestCounts
 }
 var file_internal_control_root_state_proto_depIdxs = []int32{
-	35, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
-	36, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
-	37, // 2: certkv.root.Header.history:type_name -> certkv.History
+	37, // 0: certkv.root.Header.settings:type_name -> certkv.Settings
+	38, // 1: certkv.root.Header.admin_tokens:type_name -> certkv.Token
+	39, // 2: certkv.root.Header.history:type_name -> certkv.History
 	1,  // 3: certkv.root.Header.gateways:type_name -> certkv.root.GatewayProgress
 	2,  // 4: certkv.root.Header.recent_pass:type_name -> certkv.root.RecentPass
 	6,  // 5: certkv.root.Entry.commands:type_name -> certkv.root.Command
 	9,  // 6: certkv.root.Command.initialize:type_name -> certkv.root.Initialize
-	38, // 7: certkv.root.Command.register_node:type_name -> certkv.Node
+	40, // 7: certkv.root.Command.register_node:type_name -> certkv.Node
 	10, // 8: certkv.root.Command.set_node_state:type_name -> certkv.root.SetNodeState
 	11, // 9: certkv.root.Command.update_nodes:type_name -> certkv.root.UpdateNodes
 	12, // 10: certkv.root.Command.remove_node:type_name -> certkv.root.RemoveNode
 	13, // 11: certkv.root.Command.record_loss:type_name -> certkv.root.RecordLoss
-	39, // 12: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
+	41, // 12: certkv.root.Command.advance_epoch:type_name -> certkv.Empty
 	16, // 13: certkv.root.Command.publish_floor:type_name -> certkv.root.PublishFloor
 	17, // 14: certkv.root.Command.update_settings:type_name -> certkv.root.UpdateSettings
 	19, // 15: certkv.root.Command.place_first:type_name -> certkv.root.Placement
@@ -3291,43 +3434,45 @@ var file_internal_control_root_state_proto_depIdxs = []int32{
 	21, // 18: certkv.root.Command.mark_damaged:type_name -> certkv.root.MarkDamaged
 	22, // 19: certkv.root.Command.record_gaps:type_name -> certkv.root.RecordGaps
 	23, // 20: certkv.root.Command.update_gateways:type_name -> certkv.root.UpdateGateways
-	39, // 21: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
+	41, // 21: certkv.root.Command.double_placement_groups:type_name -> certkv.Empty
 	24, // 22: certkv.root.Command.add_group:type_name -> certkv.root.SetVoters
 	24, // 23: certkv.root.Command.set_voters:type_name -> certkv.root.SetVoters
 	25, // 24: certkv.root.Command.settle_group:type_name -> certkv.root.SettleGroup
 	26, // 25: certkv.root.Command.set_preferred_leader:type_name -> certkv.root.SetPreferredLeader
 	27, // 26: certkv.root.Command.save_move_state:type_name -> certkv.root.SaveMoveState
 	8,  // 27: certkv.root.Command.record_move:type_name -> certkv.root.RequestedMove
-	40, // 28: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
-	41, // 29: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
+	42, // 28: certkv.root.Command.adopt_group:type_name -> certkv.ReplicaMembership
+	43, // 29: certkv.root.Command.create_tenant:type_name -> certkv.Tenant
 	28, // 30: certkv.root.Command.update_tenant:type_name -> certkv.root.UpdateTenant
-	29, // 31: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
-	30, // 32: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
-	31, // 33: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
-	33, // 34: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
-	14, // 35: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
-	39, // 36: certkv.root.Command.confirm_history:type_name -> certkv.Empty
-	15, // 37: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
-	8,  // 38: certkv.root.RequestResult.move:type_name -> certkv.root.RequestedMove
-	42, // 39: certkv.root.RequestedMove.span:type_name -> certkv.Span
-	43, // 40: certkv.root.Initialize.map:type_name -> certkv.MapDelta
-	36, // 41: certkv.root.Initialize.admin_token:type_name -> certkv.Token
-	44, // 42: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
-	45, // 43: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
-	18, // 44: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
-	1,  // 45: certkv.root.UpdateGateways.reports:type_name -> certkv.root.GatewayProgress
-	46, // 46: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
-	47, // 47: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
-	36, // 48: certkv.root.AddToken.token:type_name -> certkv.Token
-	48, // 49: certkv.root.ReportID.process_start:type_name -> certkv.ProcessStart
-	32, // 50: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
-	49, // 51: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
-	49, // 52: certkv.root.RecentTotals.totals:type_name -> certkv.RequestCounts
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	31, // 31: certkv.root.Command.set_tenant_state:type_name -> certkv.root.SetTenantState
+	32, // 32: certkv.root.Command.add_token:type_name -> certkv.root.AddToken
+	33, // 33: certkv.root.Command.revoke_token:type_name -> certkv.root.RevokeToken
+	30, // 34: certkv.root.Command.set_token_secret:type_name -> certkv.root.SetTokenSecret
+	35, // 35: certkv.root.Command.add_request_counts:type_name -> certkv.root.AddRequestCounts
+	14, // 36: certkv.root.Command.check_history:type_name -> certkv.root.CheckHistory
+	41, // 37: certkv.root.Command.confirm_history:type_name -> certkv.Empty
+	15, // 38: certkv.root.Command.add_holder:type_name -> certkv.root.AddHolder
+	8,  // 39: certkv.root.RequestResult.move:type_name -> certkv.root.RequestedMove
+	44, // 40: certkv.root.RequestedMove.span:type_name -> certkv.Span
+	45, // 41: certkv.root.Initialize.map:type_name -> certkv.MapDelta
+	38, // 42: certkv.root.Initialize.admin_token:type_name -> certkv.Token
+	46, // 43: certkv.root.SetNodeState.state:type_name -> certkv.NodeState
+	47, // 44: certkv.root.CheckHistory.point:type_name -> certkv.HistoryPoint
+	18, // 45: certkv.root.Placement.assignments:type_name -> certkv.root.Assignment
+	1,  // 46: certkv.root.UpdateGateways.reports:type_name -> certkv.root.GatewayProgress
+	48, // 47: certkv.root.SaveMoveState.routes:type_name -> certkv.Route
+	29, // 48: certkv.root.UpdateTenant.allowed_origins:type_name -> certkv.root.OriginList
+	49, // 49: certkv.root.SetTenantState.state:type_name -> certkv.TenantState
+	38, // 50: certkv.root.AddToken.token:type_name -> certkv.Token
+	50, // 51: certkv.root.ReportID.process_start:type_name -> certkv.ProcessStart
+	34, // 52: certkv.root.AddRequestCounts.report_ids:type_name -> certkv.root.ReportID
+	51, // 53: certkv.root.AddRequestCounts.counts:type_name -> certkv.RequestCounts
+	51, // 54: certkv.root.RecentTotals.totals:type_name -> certkv.RequestCounts
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_root_state_proto_init() }
@@ -3364,6 +3509,7 @@ func file_internal_control_root_state_proto_init() {
 		(*Command_SetTenantState)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeToken)(nil),
+		(*Command_SetTokenSecret)(nil),
 		(*Command_AddRequestCounts)(nil),
 		(*Command_CheckHistory)(nil),
 		(*Command_ConfirmHistory)(nil),
@@ -3380,7 +3526,7 @@ func file_internal_control_root_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_root_state_proto_rawDesc), len(file_internal_control_root_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

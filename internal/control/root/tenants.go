@@ -30,7 +30,10 @@ func newTenants() *Tenants {
 }
 
 func (t *Tenants) merge(header *Header, baseVersion uint64, changed []*wire.Tenant) {
-	if err := t.Apply(&wire.TenantDelta{BaseVersion: baseVersion, Version: header.TenantVersion, Tenants: changed, AdminTokens: header.AdminTokens}); err != nil {
+	delta := &wire.TenantDelta{
+		BaseVersion: baseVersion, Version: header.TenantVersion, Tenants: changed, AdminTokens: header.AdminTokens, TokenSecret: header.TokenSecret,
+	}
+	if err := t.Apply(delta); err != nil {
 		panic(fmt.Sprintf("the root group's own tenant delta was refused: %v", err))
 	}
 	t.mutex.Lock()
@@ -143,6 +146,9 @@ func (t *transaction) updateTenant(command *UpdateTenant) error {
 	assignIfSet(&tenant.Title, command.Title)
 	assignIfSet(&tenant.HasAtomicWrites, command.HasAtomicWrites)
 	assignIfSet(&tenant.QuotaBytes, command.QuotaBytes)
+	if command.AllowedOrigins != nil {
+		tenant.AllowedOrigins = command.AllowedOrigins.Origins
+	}
 	if command.ValueBytes != nil || tenant.QuotaBytes == 0 || isQuotaRaised {
 		tenant.IsOverQuota = IsOverQuota(tenant, command.GetValueBytes())
 	}
@@ -255,4 +261,20 @@ func (t *transaction) revokeToken(command *RevokeToken) error {
 		}
 		return tokens, nil
 	})
+}
+
+func (t *transaction) setTokenSecret(command *SetTokenSecret) {
+	if command.IsRotation || len(t.Header.TokenSecret) == 0 {
+		t.Header.TokenSecret = command.Secret
+		t.publishTenants()
+	}
+}
+
+// IsDirectoryChange reports whether the command concerns tenants or tokens.
+func (c *Command) IsDirectoryChange() bool {
+	switch c.Kind.(type) {
+	case *Command_CreateTenant, *Command_UpdateTenant, *Command_SetTenantState, *Command_AddToken, *Command_RevokeToken, *Command_SetTokenSecret:
+		return true
+	}
+	return false
 }

@@ -166,6 +166,9 @@ func (t *transaction) applyTenantCommand(command *Command) error {
 		return t.addToken(kind.AddToken)
 	case *Command_RevokeToken:
 		return t.revokeToken(kind.RevokeToken)
+	case *Command_SetTokenSecret:
+		t.setTokenSecret(kind.SetTokenSecret)
+		return nil
 	default:
 		return Refuse(ReasonInvalid, "command has kind %T, which this release does not know", kind)
 	}
