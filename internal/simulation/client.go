@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -24,10 +25,12 @@ type clientProcess struct {
 	*process
 	// writeDeadlines has each tenant's latest result of IssueDeadline.
 	writeDeadlines map[uint64][]byte
+	streamCalls    map[string]*streamCall // by header
+	streamRate     float64
 }
 
 func (w *world) startClients() {
-	w.client = &clientProcess{&process{world: w, node: &node{}}, map[uint64][]byte{}}
+	w.client = &clientProcess{&process{world: w, node: &node{}}, map[uint64][]byte{}, map[string]*streamCall{}, pickElement(w, []float64{0, 0.3, 0.9})}
 	for range clientCount {
 		w.client.startCoroutine(w.client.runClient)
 	}
@@ -61,6 +64,13 @@ func (c *clientProcess) sendRequest(indexKey []byte, timeout time.Duration,
 	g := selected.process.gateway
 	g.presumeLeader(indexKey)
 	tenantID, key := wire.SplitIndexKey(indexKey)
+	if c.history.isLoadEnabled && c.drawChance(c.streamRate) {
+		if open := g.getOpenStream(); open != nil {
+			var served error
+			sendErr := c.sendOnStream(open, tenantID, timeout, func(request *gateway.Operation) { served = serve(g.core, request, key) })
+			return cmp.Or(sendErr, served)
+		}
+	}
 	if !c.waitForCallback(timeout, func(wake func()) {
 		g.acceptRequest(tenantID, func(request *gateway.Operation) {
 			err = serve(g.core, request, key)

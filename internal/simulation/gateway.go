@@ -14,6 +14,8 @@ import (
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway"
+	"github.com/corvane/certkv/internal/gateway/inflight"
+	"github.com/corvane/certkv/internal/gateway/streamserver"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
@@ -27,6 +29,8 @@ type gatewayProcess struct {
 	callFailers []func(error)
 	// receiptTimes has the latest arrival of each signature.
 	receiptTimes map[string]time.Duration
+	streamServer *streamserver.Server
+	streams      []*clientStream // including the closed ones
 }
 
 func startGateway(p *process) {
@@ -42,6 +46,7 @@ func startGateway(p *process) {
 	var err error
 	g.core, err = gateway.Start(base, gateway.Options{CacheBytes: pickElement(p.world, []int64{1, 1, 64 << 20})})
 	requireNoError(err)
+	g.streamServer = streamserver.New(base.Loop, g.takeStreamedRequest)
 	var onDelivered func()
 	buildRequest := func() *wire.HeartbeatRequest {
 		request := &wire.HeartbeatRequest{}
@@ -86,6 +91,7 @@ func (g *gatewayProcess) scheduleStep(stepTime time.Time) {
 
 // drainTasks ends the tasks of a crashed gateway after the run, because no goroutine may outlive the bubble.
 func (g *gatewayProcess) drainTasks() {
+	g.closeStreams()
 	for _, failCall := range g.callFailers {
 		failCall(errCallerCrashed)
 	}
@@ -105,15 +111,17 @@ func (i requestInput) GetArrivalTime() time.Time         { return i.arrivalTime 
 // acceptRequest takes the place of the HTTP layers. The request waits in the socket while the process is paused.
 func (g *gatewayProcess) acceptRequest(tenantID uint64, serve func(*gateway.Operation)) {
 	input := requestInput{g.Now()}
-	runTask := func(task *eventloop.Task) {
-		request := g.core.Begin(task, input, time.Now())
-		defer request.Close()
-		grant := clustermap.Grant{Tenant: clustermap.Account{ID: tenantID}}
-		_, _ = request.AcceptGrant(request.ShareGrant(grant)) // An expired request goes on, so that the core must refuse it.
-		requireNoError(request.Admit(grant.Tenant, nil, 1))
-		serve(request)
-	}
+	runTask := func(task *eventloop.Task) { g.runRequest(task, input, tenantID, serve) }
 	g.schedule(0, func() { g.deliverInput(func() { g.core.Loop.Go(runTask) }) })
+}
+
+func (g *gatewayProcess) runRequest(task *eventloop.Task, input inflight.Input, tenantID uint64, serve func(*gateway.Operation)) {
+	request := g.core.Begin(task, input, time.Now())
+	defer request.Close()
+	grant := clustermap.Grant{Tenant: clustermap.Account{ID: tenantID}}
+	_, _ = request.AcceptGrant(request.ShareGrant(grant)) // An expired request goes on, so that the core must refuse it.
+	requireNoError(request.Admit(grant.Tenant, nil, 1))
+	serve(request)
 }
 
 // presumeLeader sometimes directs the gateway to any node that believes that it leads the group of key, because among

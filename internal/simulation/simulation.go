@@ -1,7 +1,8 @@
 // Package simulation runs a whole cluster on one thread, in virtual time, under faults that a seed selects.
 //
 // The Raft host, both state machines, the index service, the scheduler, the replica supervisor, the range
-// mover, the storage service, reconciliation, the segment store and the gateway below HTTP are the production code.
+// mover, the storage service, reconciliation, the segment store, the gateway below HTTP and both ends of a
+// stream are the production code.
 // The package supplies their clock, network and disk, the loops that call them, and the clients. A run checks
 // the invariants under faults, then heals every fault and checks that the cluster converges. It ends with a Scenario.
 package simulation
@@ -52,6 +53,7 @@ const (
 	KnownCommands     Invariant = "I15 known commands"
 	RecentRepair      Invariant = "I20 recent repair"
 	CompleteChanges   Invariant = "complete changes"
+	StreamDelivery    Invariant = "stream delivery"
 	Convergence       Invariant = "convergence"
 	NoInternalFailure Invariant = "no internal failure"
 )

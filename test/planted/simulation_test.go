@@ -140,6 +140,14 @@ var simulatedDefects = []struct {
 		substitution{"gateway/readpath/changes.go", "if areComplete(responses, span) {", "if len(feed.Cursor.Groups) > 0 || areComplete(responses, span) {"},
 	},
 	{
+		"stream takes a lost connection for the end of a response", "", simulation.StreamDelivery,
+		substitution{"encoding/stream/conn.go", "call.endLocked(c.err)", "call.endLocked(io.EOF)"},
+	},
+	{
+		"stream takes a canceled upload for a whole one", "", simulation.StreamDelivery,
+		substitution{"gateway/streamserver/request.go", "		return errCanceled\n	}\n	return nil", "return io.EOF\n}\nreturn nil"},
+	},
+	{
 		"gateway forgets an unanswered commit", "", simulation.AtMostOnce,
 		substitution{"gateway/writepath/commit.go", "isUnanswered && ", "false && isUnanswered && "},
 	},
