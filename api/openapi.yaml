@@ -8,6 +8,7 @@ servers:
     description: The first gateway of a local cluster.
 security:
   - tenantToken: []
+  - scopedTokenInQuery: []
 tags:
   - {name: tenant, description: The token selects the tenant.}
   - {name: admin, description: Needs an admin token.}
@@ -373,6 +374,43 @@ paths:
       responses:
         "101":
           description: Frames follow in both directions.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tokens:
+    parameters:
+      - $ref: "#/components/parameters/TenantID"
+      - $ref: "#/components/parameters/ServerTiming"
+      - $ref: "#/components/parameters/Timeout"
+    post:
+      operationId: createScopedToken
+      summary: Sign a token for one key or prefix
+      description: It permits no more than the caller's token, and ends with it. It is not stored.
+      tags: [tenant]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Has exactly one of key and prefix.
+              required: [operations]
+              properties:
+                key: {$ref: "#/components/schemas/Key"}
+                prefix: {type: string, description: An empty one covers all keys.}
+                operations: {type: array, minItems: 1, items: {type: string, enum: [read, write, delete, list]}}
+                ttl: {type: integer, minimum: 1, maximum: 604800, default: 600, description: Seconds.}
+                max_bytes: {type: integer, minimum: 1, description: Bounds each value that the token writes.}
+      responses:
+        "200":
+          description: The token.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, expires_at]
+                properties:
+                  token: {type: string}
+                  expires_at: {type: integer, format: int64, description: Unix seconds.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/usage:
@@ -1033,6 +1071,7 @@ paths:
 components:
   securitySchemes:
     tenantToken: {type: http, scheme: bearer}
+    scopedTokenInQuery: {type: apiKey, in: query, name: access_token, description: Only for a token from POST /v1/tokens.}
     adminToken: {type: http, scheme: bearer, description: "For metrics, the status and the scrape targets, a monitoring token is enough."}
 
   parameters:

@@ -33,9 +33,9 @@ const (
 var (
 	// ErrInvalid means that the request is malformed or exceeds a limit.
 	ErrInvalid = transport.ErrInvalid
-	// ErrUnauthorized means that the token is unknown or revoked.
+	// ErrUnauthorized means that the token is unknown, revoked or expired.
 	ErrUnauthorized = transport.ErrUnauthorized
-	// ErrForbidden means that the token is read-only or the tenant's quota is exhausted.
+	// ErrForbidden means that the token does not permit the request, or the tenant's quota is exhausted.
 	ErrForbidden = transport.ErrForbidden
 	// ErrNotFound means that the key is absent.
 	ErrNotFound = transport.ErrNotFound

@@ -122,7 +122,7 @@ func (v keyVersion) Set(text string) error {
 func refuseEmptyFlags(command *cobra.Command, _ []string) (err error) {
 	// For these flags, the empty string is a value, or cannot change what a command acts on.
 	permitted := []string{
-		"advertise", "ca-file", "content-type", "control", "delimiter", "end", "metadata", "start", "start-after", "title",
+		"advertise", "allowed-origins", "ca-file", "content-type", "control", "delimiter", "end", "metadata", "start", "start-after", "title",
 	}
 	if command.Name() == "list" || command.Name() == "export" {
 		permitted = append(permitted, "prefix")

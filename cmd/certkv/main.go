@@ -56,7 +56,7 @@ func newRootCommand(arguments []string) *cobra.Command {
 	}
 	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newCopyKeyCommand(), newRenewExpiryCommand(), newDeleteCommand(), newDeletePrefixCommand(),
 		newListCommand(), newWatchCommand(),
-		newUsageCommand(), newImportCommand(), newExportCommand())
+		newScopedTokenCommand(), newUsageCommand(), newImportCommand(), newExportCommand())
 	if selected, _, _ := root.Find(arguments); selected != root {
 		return root
 	}

@@ -184,9 +184,13 @@ func (s *Server) confirmToken(ctx context.Context, session *session, key string)
 		Method: http.MethodGet, Target: buildKeyTarget(key), IsIdempotent: true, UsesDeadlines: session.hasWritten.Load(),
 		Header: transport.Header{{Name: attribute.RenewConfirmationHeader, Value: "1"}, {Name: "If-None-Match", Value: "*"}},
 	})
-	if isKeyAbsent(err) {
+	switch refusal, _ := errors.AsType[*transport.Error](err); {
+	case refusal != nil && refusal.Code == "out_of_scope": // The token may still write. The refusal names its tenant.
+		session.recordConfirmation(sentAt, transport.FindResponse(err).Header)
+		return nil
+	case isKeyAbsent(err):
 		response = transport.FindResponse(err)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	session.recordConfirmation(sentAt, response.Header)

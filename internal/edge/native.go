@@ -28,16 +28,17 @@ const (
 	keyQueryPath  = "/v1/key"
 	listPath      = "/v1/keys"
 	changesPath   = "/v1/changes"
+	tokensPath    = "/v1/tokens"
 )
 
 var (
 	nativeProtocol = protocol{serveNative, writeNativeError}
 
 	// keylessPaths are the other tenant routes. No admin route is among them, whatever the token.
-	keylessPaths = []string{listPath, changesPath, "/v1/usage"}
+	keylessPaths = []string{listPath, changesPath, tokensPath, "/v1/usage"}
 
 	// A get with one of uncachedHeaders goes to a gateway as it is.
-	uncachedHeaders = []string{"If-Match", "If-None-Match", "Range", attribute.CachedHashHeader, attribute.RenewConfirmationHeader, "X-Server-Timing"}
+	uncachedHeaders = []string{"If-Match", "If-None-Match", "Range", "Origin", attribute.CachedHashHeader, attribute.RenewConfirmationHeader, "X-Server-Timing"}
 
 	// hopHeaders concern one connection, or are set by the edge process.
 	hopHeaders = []string{
@@ -59,6 +60,9 @@ func serveNative(c *call) error {
 	case "/metrics":
 		c.server.metrics.serve(c.RequestCtx)
 		return nil
+	}
+	if err := c.moveQueryToken(); err != nil {
+		return err
 	}
 	// The gateway refuses it too, because the rest would name another key.
 	if target := c.Request.Header.RequestURI(); bytes.IndexByte(target, '#') >= 0 {
@@ -85,11 +89,40 @@ func serveNative(c *call) error {
 		return serveNativeRead(c, key, query)
 	}
 	request := buildForwardedRequest(c, string(c.Request.Header.RequestURI()))
+	if c.IsOptions() || string(c.path) == tokensPath {
+		return serveWithoutEffect(c, request)
+	}
 	// A gateway ignores the form type of a copy without a deadline, but this process is about to add one.
 	if c.IsPost() && !request.Header.Has(httpio.DeadlineHeader) && httpapi.IsFormType(request.Header.Get("Content-Type")) {
 		request.Header.Remove("Content-Type")
 	}
 	response, err := c.sendWrite(key, request)
+	if err == nil {
+		copyResponse(c.RequestCtx, response)
+	}
+	return err
+}
+
+// moveQueryToken is that of a gateway.
+func (c *call) moveQueryToken() error {
+	header := &c.Request.Header
+	authorization, rest, err := httpio.CutQueryToken(c.query, func() bool { return len(header.Peek(fasthttp.HeaderAuthorization)) > 0 })
+	if authorization != nil {
+		c.path, c.query = bytes.Clone(c.path), rest
+		header.SetRequestURI(string(c.path) + "?" + string(rest))
+		header.SetBytesV(fasthttp.HeaderAuthorization, authorization)
+	}
+	return err
+}
+
+// serveWithoutEffect forwards a request that is no get, and changes no key. A preflight never has X-Tenant-Id, so no
+// page gets to use the edge token.
+func serveWithoutEffect(c *call, request *transport.Request) (err error) {
+	if request.Body, err = c.readBody(); err != nil {
+		return err
+	}
+	request.IsIdempotent = true
+	response, err := c.session.send(c.ctx, request)
 	if err == nil {
 		copyResponse(c.RequestCtx, response)
 	}

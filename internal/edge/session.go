@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,8 @@ import (
 
 const (
 	maxSessionCount = 100_000
-	maxTokenBytes   = 2048
+	// maxTokenBytes allows for a scoped token with the longest key.
+	maxTokenBytes = 2560
 )
 
 var (
@@ -43,6 +45,7 @@ type session struct {
 	id           uint64 // random
 	transport    *transport.Transport
 	tenantHeader string // empty if the token selects the tenant
+	isScoped     bool
 	// tenantID is 0 until a gateway has named it, unless the token is the edge token, which opens every tenant.
 	tenantID     atomic.Uint64
 	confirmation atomic.Pointer[confirmation]
@@ -93,7 +96,7 @@ func (s *Server) findSession(header *fasthttp.RequestHeader) (*session, error) {
 
 // newSession takes an empty token for the edge token.
 func (s *Server) newSession(token string, tenantID uint64) (created *session, err error) {
-	created = &session{id: rand.Uint64()}
+	created = &session{id: rand.Uint64(), isScoped: strings.HasPrefix(token, attribute.ScopedTokenPrefix)}
 	if tenantID != 0 {
 		created.tenantHeader = strconv.FormatUint(tenantID, 16)
 	}
@@ -147,12 +150,12 @@ func (s *session) send(ctx context.Context, request *transport.Request) (respons
 // recordConfirmation takes the header of a reply to attribute.RenewConfirmationHeader.
 func (s *session) recordConfirmation(sentAt bootclock.Reading, header transport.Header) {
 	tenantID, idErr := strconv.ParseUint(header.Get(attribute.TenantHeader), 16, 64)
-	milliseconds, durationErr := strconv.ParseUint(header.Get(attribute.ConfirmationHeader), 10, 32)
-	if idErr != nil || durationErr != nil {
+	if idErr != nil {
 		return
 	}
 	s.tenantID.Store(tenantID)
-	if duration := time.Duration(milliseconds) * time.Millisecond; duration > s.getConfirmedTime(sentAt) {
+	milliseconds, err := strconv.ParseUint(header.Get(attribute.ConfirmationHeader), 10, 32)
+	if duration := time.Duration(milliseconds) * time.Millisecond; err == nil && duration > s.getConfirmedTime(sentAt) {
 		s.confirmation.Store(&confirmation{sentAt, duration})
 	}
 }

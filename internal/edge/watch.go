@@ -48,6 +48,9 @@ type watch struct {
 
 // recordHit starts the session's watch, or widens it to key.
 func (s *Server) recordHit(session *session, key string) {
+	if session.isScoped { // Such tokens are many and brief, and would take the slots of all others.
+		return
+	}
 	w := &session.watch
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

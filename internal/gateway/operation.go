@@ -40,7 +40,7 @@ func (o *Operation) CheckPut(key []byte, attributes writepath.Attributes) (write
 // OpenWriter refuses a token that permits action on no key, so that its request's body is not read. The writer
 // authorizes each key itself.
 func (o *Operation) OpenWriter(action inflight.Action) (*writepath.Writer, error) {
-	return &o.writer, o.Authorize(action, nil)
+	return &o.writer, o.AuthorizeAction(action)
 }
 
 // IssueDeadline returns a deadline for the next writes of the operation's tenant.

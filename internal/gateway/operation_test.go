@@ -101,6 +101,7 @@ func TestCoreAuthorizesEveryOperation(t *testing.T) {
 		"admin_token_required":  {Tenant: clustermap.Account{ID: 2}},
 		"token_monitoring_only": {IsReadOnly: true},
 		"token_read_only":       {Tenant: tenant, IsReadOnly: true},
+		"out_of_scope":          {Tenant: tenant, Scope: &clustermap.Scope{Key: "key/", IsPrefix: true, Actions: ^clustermap.Action(0)}},
 	} {
 		operation := c.gateway.Begin(c.Base.Loop.AdoptGoroutine(), fakecluster.FixedArrival(time.Now()), time.Now())
 		if grant != nil {

@@ -108,6 +108,7 @@ func (c *specificationChecker) checkKeys(token string) {
 	c.check(200, token, "GET", "/v1/keys?delimiter=.", "")
 	c.check(200, token, "DELETE", "/v1/keys?prefix=absent", "")
 	c.check(200, token, "POST", "/v1/keys", `{"delete": [{"key": "absent", "version": "1"}]}`, "Content-Type", "application/json")
+	c.check(200, token, "POST", "/v1/tokens", `{"prefix": "a", "operations": ["read"]}`, "Content-Type", "application/json")
 	c.check(200, token, "GET", "/v1/usage", "")
 	c.check(401, "unknown", "GET", "/v1/usage", "")
 	c.check(403, token, "GET", "/v1/admin/scrape-targets", "")

@@ -143,7 +143,7 @@ func TestGatewayReloadsItsCertificate(t *testing.T) {
 	defer startGateway(t)
 	t.Run("HTTPS", func(t *testing.T) {
 		path, expiresAt := filepath.Join(t.TempDir(), "tls.pem"), time.Now().Add(48*time.Hour)
-		gateway := httpsEndpoint{t, findFreeAddress(t), writeCertificate(t, path, time.Now().Add(time.Hour))}
+		gateway := httpsEndpoint{t, findFreeAddress(t), writeCertificate(t, path, time.Now().Add(time.Hour)), filepath.Dir(path)}
 		startProcess(t, cluster.Executable, "gateway", "--listen", gateway.address, "--tls-certificate", path, "--tls-key", path,
 			"--credentials", description.SelectRole(credentials.RoleGateway)[0].CredentialsFile)
 		gateway.waitUntilReady()

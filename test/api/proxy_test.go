@@ -28,6 +28,8 @@ type httpsEndpoint struct {
 	t       *testing.T
 	address string
 	client  *http.Client
+	// directory has its files.
+	directory string
 }
 
 func (e httpsEndpoint) startRequest(request *http.Request) (*http.Response, error) {
@@ -84,7 +86,7 @@ func startProxy(t *testing.T, name, firstAddress, secondURL string) httpsEndpoin
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	require.NoError(t, os.Chmod(directory, 0o711))
-	proxy := httpsEndpoint{t, findFreeAddress(t), writeCertificate(t, filepath.Join(directory, "proxy.pem"), time.Now().Add(time.Hour))}
+	proxy := httpsEndpoint{t, findFreeAddress(t), writeCertificate(t, filepath.Join(directory, "proxy.pem"), time.Now().Add(time.Hour)), directory}
 	configuration, err := os.ReadFile("../../deploy/" + name)
 	require.NoError(t, err)
 	adapted := strings.NewReplacer(

@@ -8,6 +8,8 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleepFor } from "node:timers/promises";
 
+import { Client } from "../../clients/typescript/dist/src/index.js";
+
 const directory = process.env.CERTKV_CLUSTER_DIRECTORY;
 assert.ok(directory, "CERTKV_CLUSTER_DIRECTORY is not set; run `make test-clients`");
 const loadDescription = () => JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8"));
@@ -26,6 +28,15 @@ export async function callAdmin(method, path, content) {
 
 /** Returns the name and token of a new tenant. */
 export const createTenant = () => callAdmin("POST", "/tenants", { name: `clients-${randomUUID()}` });
+
+/** Returns a new tenant with the fields of settings, and its `client`. */
+export async function createTenantWithClient(settings = {}) {
+  const tenant = await createTenant();
+  await callAdmin("PATCH", `/tenants/${tenant.name}`, settings);
+  // A token that is newer than the settings makes the gateway read them before its first answer.
+  const { token } = await callAdmin("POST", `/tenants/${tenant.name}/tokens`, {});
+  return { ...tenant, client: new Client({ endpoints: [origin], token }) };
+}
 
 /** Reads a key through the native API. */
 export const getNative = (tenant, key) => fetch(`${origin}/v1/key?${new URLSearchParams({ key })}`, { headers: { Authorization: `Bearer ${tenant.token}` } });

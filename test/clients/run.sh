@@ -14,6 +14,7 @@ if ! node -e 'const [major, minor] = process.versions.node.split(".").map(Number
 fi
 [[ -n ${CHROMIUM_PATH:-} ]] || "$repository/scripts/require-command.sh" chromium chromium
 [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --no-audit --no-fund
+(cd "$repository/clients/typescript" && { [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --no-audit --no-fund; } && npm run build)
 
 export CHROMIUM_PATH=${CHROMIUM_PATH:-$(command -v chromium)}
 CERTKV_CLUSTER_DIRECTORY=$(mktemp -d)

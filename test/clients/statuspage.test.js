@@ -1,16 +1,9 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 
-import { chromium } from "playwright-core";
-
+import { browser } from "./browser.js";
 import { adminToken, callAdmin, createTenant, getNative, origin, signalNode, startNode, waitForHealth } from "./cluster.js";
-
-const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM_PATH,
-  args: ["--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
-});
-after(() => browser.close());
 
 /** Opens the page. The test fails on a script error, a policy violation or the admin token in a URL. */
 async function openPage(context, options = { viewport: { width: 1440, height: 900 } }) {

@@ -5,7 +5,7 @@ import { computeHash } from "./hash.js";
 import { buildGetHeaders, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Resumption } from "./resume.js";
 import { isAbsence, Transport } from "./transport.js";
-import type { CacheOptions, ChangeOptions, ChangePage, ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Usage, Value, WriteOptions, WriteResult } from "./types.js";
+import type { CacheOptions, ChangeOptions, ChangePage, ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Scope, ScopedToken, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
 const MAX_WAIT_SECONDS = 300;
@@ -206,6 +206,17 @@ export class Client {
       }
       next.cursor = page.cursor;
     }
+  }
+
+  /** Returns a token that permits only scope, for a Client or the parameter access_token. It ends early if this client's token does. */
+  async createScopedToken(scope: Scope, options: RequestOptions = {}): Promise<ScopedToken> {
+    const { key, prefix, operations, ttlSeconds, maxBytes } = scope;
+    const body = copyValue(JSON.stringify({ key, prefix, operations, ttl: ttlSeconds, max_bytes: maxBytes }));
+    const readResponse = async (response: Response) => {
+      const created = (await response.json()) as { token: string; expires_at: number };
+      return { token: created.token, expiresAt: new Date(created.expires_at * 1000) };
+    };
+    return this.#transport.sendCall({ method: "POST", target: "/v1/tokens", headers: buildWriteHeaders({}), body, signal: options.signal, readResponse });
   }
 
   /** Returns what the tenant stores, and its limits. */

@@ -119,6 +119,20 @@ export interface ListPage<Metadata = unknown> {
   cursor: string | null;
 }
 
+/** One key, or all keys with a prefix. */
+export type Scope = ({ key: string; prefix?: never } | { prefix: string; key?: never }) & {
+  operations: readonly ("read" | "write" | "delete" | "list")[];
+  /** Default 600; at most 604,800. */
+  ttlSeconds?: number;
+  /** Bounds each value that the token writes. */
+  maxBytes?: number;
+};
+
+export interface ScopedToken {
+  token: string;
+  expiresAt: Date;
+}
+
 /** A limit of 0 means none. */
 export interface Usage {
   keyCount: number;

@@ -94,6 +94,12 @@ func AddUsage(table *Table, usage *client.Usage) {
 	table.AddRow("rate limit", formatRateLimit(usage.RequestsPerSecond))
 }
 
+// AddScopedToken shows a new scoped token.
+func AddScopedToken(table *Table, token *client.ScopedToken) {
+	table.AddRow("token", token.Token)
+	table.AddRow("expires", formatTime(time.Unix(token.ExpiresAt, 0)))
+}
+
 func formatTime(instant time.Time) string {
 	if instant.IsZero() {
 		return "-"

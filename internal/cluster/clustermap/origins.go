@@ -2,7 +2,7 @@ package clustermap
 
 import "github.com/corvane/certkv/internal/cluster/wire"
 
-// AnyOrigin, among a tenant's allowed origins, stands for every origin.
+// AnyOrigin stands for every origin among a tenant's allowed origins.
 const AnyOrigin = "*"
 
 // originTable has the ids of the active tenants that allow each origin.

@@ -17,7 +17,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
-	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
 const (
@@ -42,11 +41,7 @@ func (s *server) checkDelegatedDeclaration(exchange *httpserver.Exchange, operat
 
 // authenticateAdmin also accepts a monitoring token on the paths that it opens.
 func authenticateAdmin(exchange *httpserver.Exchange, operation *gateway.Operation) error {
-	grant, err := operation.AuthenticateOperator(httpio.GetBearerToken(exchange))
-	if err != nil || grant.IsMonitoring() && slices.Contains(monitoringPaths, string(exchange.Target.Path)) {
-		return err
-	}
-	return tenants.CheckAdmin(grant)
+	return operation.AuthorizeOperator(httpio.GetBearerToken(exchange), slices.Contains(monitoringPaths, string(exchange.Target.Path)))
 }
 
 func (s *server) serveAdmin(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
@@ -108,7 +103,7 @@ func serveLocate(exchange *httpserver.Exchange, operation *gateway.Operation) er
 	if err != nil {
 		return err
 	}
-	tenant, err := operation.FindTenant(query.Get("tenant"))
+	tenant, err := operation.SelectTenantByName([]byte(query.Get("tenant")))
 	if err != nil {
 		return err
 	}

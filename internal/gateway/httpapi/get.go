@@ -66,12 +66,17 @@ func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpat
 	request.finishResponse(exchange, setGetResponse(exchange, get, result))
 }
 
-// setCacheLimits tells a client with a cache whose key this is, and how long it may use the token and the head.
+// addTenantField tells a client with a cache whose key this is. A token that may only write learns that from a refusal.
+func addTenantField(exchange *httpserver.Exchange, tenantID uint64) {
+	var encoded [8]byte
+	var scratch [16]byte
+	binary.BigEndian.PutUint64(encoded[:], tenantID)
+	exchange.AddField(attribute.TenantHeader, hex.AppendEncode(scratch[:0], encoded[:]))
+}
+
+// setCacheLimits tells a client with a cache how long it may use the token and the head.
 func setCacheLimits(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {
 	var scratch [20]byte
-	var tenantID [8]byte
-	binary.BigEndian.PutUint64(tenantID[:], get.Operation.Tenant.ID)
-	exchange.AddField(attribute.TenantHeader, hex.AppendEncode(scratch[:0], tenantID[:]))
 	remainingMs := max(time.Until(get.ConfirmationEnd).Milliseconds(), 0)
 	exchange.AddField(attribute.ConfirmationHeader, strconv.AppendInt(scratch[:0], remainingMs, 10))
 	if result.Head.GetExpiresAtMs() != 0 {

@@ -26,9 +26,12 @@ var (
 			Method: http.MethodDelete, Parameters: []string{"prefix", "all", "limit", "cursor"},
 			Choices: map[string][]string{"all": httpio.Booleans},
 		},
-	}
-	changesRoute = httpio.Route{{Method: http.MethodGet, Parameters: []string{"prefix", "cursor", "limit", "wait"}}}
-	batchRoute   = httpio.Route{{Method: http.MethodPost, HasBody: true}}
+	}.AcceptScopedTokens()
+	changesRoute = httpio.Route{{Method: http.MethodGet, Parameters: []string{"prefix", "cursor", "limit", "wait"}}}.AcceptScopedTokens()
+	batchRoute   = httpio.Route{{Method: http.MethodPost, HasBody: true}}.AcceptScopedTokens()
+	streamRoute  = plainGetRoute.AcceptScopedTokens()
+	// A token is not stored, so a repetition has no effect.
+	tokensRoute = httpio.Route{{Method: http.MethodPost, Headers: retryHeaders, HasBody: true}}.AcceptScopedTokens()
 	// plainGetRoute is the route of a read that takes no input.
 	plainGetRoute = httpio.Route{{Method: http.MethodGet}}
 	locateRoute   = httpio.Route{{
@@ -50,7 +53,7 @@ func buildKeyRoute(keyParameters ...string) httpio.Route {
 		{Method: http.MethodPost, Parameters: slices.Concat(withExpiry, []string{"from_key", "from_hash"}), Headers: copyHeaders},
 		{Method: http.MethodPatch, Parameters: withExpiry, Headers: optionHeaders},
 		{Method: http.MethodDelete, Parameters: keyParameters, Headers: optionHeaders},
-	}
+	}.AcceptScopedTokens()
 }
 
 func buildDiagnosticsRoute(parameters ...string) httpio.Route {
@@ -63,6 +66,8 @@ func getTenantRoute(path []byte) httpio.Route {
 		return listRoute
 	case changesPath:
 		return changesRoute
+	case tokensPath:
+		return tokensRoute
 	case usagePath:
 		return plainGetRoute
 	case keyQueryPath:

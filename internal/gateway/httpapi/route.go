@@ -23,12 +23,18 @@ func (s *server) ServeRequest(exchange *httpserver.Exchange) {
 	if err := s.route(exchange, operation, exchange.Target.Path); err != nil {
 		writeError(exchange, err)
 	}
+	httpio.ShareRefusal(exchange, operation)
 }
 
 // GetAcceptRate implements httpserver.OverloadReporter.
 func (s *server) GetAcceptRate() int { return s.gateway.GetAcceptRate() }
 
 func (s *server) route(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) error {
+	if err := httpio.MoveQueryToken(exchange); err != nil {
+		return err
+	} else if httpio.IsPreflight(exchange) {
+		return httpio.ServePreflight(exchange, operation)
+	}
 	if bytes.HasPrefix(path, []byte(workerskv.PathPrefix)) {
 		workerskv.Serve(exchange, operation, path)
 		return nil
@@ -41,7 +47,7 @@ func (s *server) route(exchange *httpserver.Exchange, operation *gateway.Operati
 		return nil
 	}
 	switch string(path) {
-	case listPath, keyQueryPath, usagePath, changesPath:
+	case listPath, keyQueryPath, usagePath, changesPath, tokensPath:
 		serveTenant(exchange, operation, path)
 		return nil
 	case batch.Path:

@@ -14,7 +14,7 @@ func serveStream(exchange *httpserver.Exchange, operation *gateway.Operation) er
 	if err != nil {
 		return err
 	}
-	if _, err := plainGetRoute.CheckRequest(exchange); err != nil {
+	if _, err := streamRoute.CheckRequest(exchange); err != nil {
 		return err
 	}
 	if err := exchange.SetStream(grant.Tenant.ID); err != nil {

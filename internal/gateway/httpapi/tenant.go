@@ -5,13 +5,11 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
-	"strconv"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway"
-	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/inflight"
@@ -24,6 +22,7 @@ const (
 	keyQueryPath = "/v1/key"
 	usagePath    = "/v1/usage"
 	changesPath  = "/v1/changes"
+	tokensPath   = "/v1/tokens"
 )
 
 // authenticateTenant lets an edge or admin token act for the tenant that X-Tenant-Id names.
@@ -34,21 +33,7 @@ func authenticateTenant(exchange *httpserver.Exchange, operation *gateway.Operat
 		}
 		return operation.AcceptGrant(exchange.GetBatchGrant())
 	}
-	grant, err := operation.Authenticate(httpio.GetBearerToken(exchange))
-	idText := exchange.GetField("X-Tenant-Id")
-	switch {
-	case err != nil || len(idText) == 0 && grant.Tenant.ID != 0:
-		return grant, err
-	case len(idText) == 0 && grant.IsEdge:
-		return grant, apierror.Errorf(apierror.KindForbidden, "tenant_id_required", "token %s is an edge token; name the tenant in X-Tenant-Id", grant.TokenID)
-	case len(idText) == 0:
-		return grant, apierror.Errorf(apierror.KindForbidden, "tenant_token_required", "token %s is an admin token; expected a tenant's token", grant.TokenID)
-	}
-	tenantID, err := strconv.ParseUint(string(idText), 16, 64)
-	if err != nil && grant.Tenant.ID == 0 {
-		return grant, apierror.Invalidf("tenant_id_invalid", "X-Tenant-Id is %.100q; expected 16 hexadecimal digits", idText)
-	}
-	return operation.SelectTenant(tenantID)
+	return operation.AuthenticateTenant(httpio.GetBearerToken(exchange), exchange.GetField("X-Tenant-Id"))
 }
 
 // tenantRequest is what the end of a response needs of its request.
@@ -74,6 +59,10 @@ func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, pa
 	grant, err := authenticateTenant(exchange, operation)
 	if err == nil {
 		request.isDeadlineRequested = isDeadlineRequested(&exchange.RequestHeader)
+		if !request.confirmationEnd.IsZero() {
+			request.confirmationEnd = operation.LimitToTokenLifetime(request.confirmationEnd)
+			addTenantField(exchange, grant.Tenant.ID)
+		}
 		err = request.runOperation(exchange, grant, path)
 	}
 	if !exchange.IsSuspended() {
@@ -112,6 +101,9 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 		return serveKeys(exchange, operation, query)
 	case changesPath:
 		return r.serveChanges(exchange, query)
+	case tokensPath:
+		r.kind = inflight.KindRead
+		return serveCreateToken(exchange, operation)
 	case usagePath:
 		return serveUsage(exchange, operation, grant.Tenant)
 	}

@@ -44,6 +44,10 @@ func BeginOperation(exchange *httpserver.Exchange, core *gateway.Gateway) *gatew
 	return &h.Operation
 }
 
+func getOperation(exchange *httpserver.Exchange) *gateway.Operation {
+	return &exchange.GetHolder().(*holder).Operation
+}
+
 // SuspendGet follows StartAdmission. It suspends the exchange until the index has answered, unless it returns an error.
 func SuspendGet(exchange *httpserver.Exchange, request *readpath.GetRequest, get *Get) error {
 	h := exchange.GetHolder().(*holder)

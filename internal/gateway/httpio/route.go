@@ -34,12 +34,23 @@ type Input struct {
 	// Headers are a subset of httpserver.WriteFields.
 	Headers []string
 	HasBody bool
+	// AcceptsScopedToken declares that the core authorizes every key of the handler. Otherwise such a token gets 403.
+	AcceptsScopedToken bool
+}
+
+// AcceptScopedTokens returns the route with AcceptsScopedToken for each method.
+func (r Route) AcceptScopedTokens() Route {
+	r = slices.Clone(r)
+	for index := range r {
+		r[index].AcceptsScopedToken = true
+	}
+	return r
 }
 
 // Booleans are the choices of a boolean parameter.
 var Booleans = []string{"true", "false"}
 
-// CheckRequest returns the request's parameters, or nil if it has none.
+// CheckRequest follows the authentication. It returns the request's parameters, or nil if it has none.
 func (r Route) CheckRequest(exchange *httpserver.Exchange) (url.Values, error) {
 	var methods []string
 	for index := range r {
@@ -55,6 +66,12 @@ func (r Route) CheckRequest(exchange *httpserver.Exchange) (url.Values, error) {
 
 // CheckRequest is Route.CheckRequest for any method.
 func (i *Input) CheckRequest(exchange *httpserver.Exchange) (url.Values, error) {
+	operation := getOperation(exchange)
+	if err := applyOrigin(exchange, operation); err != nil {
+		return nil, err
+	} else if operation.HasScopedToken() && !i.AcceptsScopedToken {
+		return nil, operation.RefuseScopedToken()
+	}
 	query, err := parseQuery(exchange)
 	if err := cmp.Or(err, i.checkParameters(query)); err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"net/http"
+	"slices"
 )
 
 // RequestHeader is the start line and the fields of a request, from a connection, a batch or a stream.
@@ -47,6 +48,19 @@ func (h *RequestHeader) GetContentType() (value []byte) {
 		}
 	}
 	return value
+}
+
+// AddRequestField adds a field to the request.
+func (h *RequestHeader) AddRequestField(name string, value []byte) {
+	h.fields = append(h.fields, field{[]byte(name), value})
+}
+
+// ReplaceQuery changes both Target and URI.
+func (h *RequestHeader) ReplaceQuery(query []byte) {
+	h.Target.Query, h.URI = query, h.Target.Path
+	if len(query) > 0 {
+		h.URI = slices.Concat(h.URI, []byte("?"), query)
+	}
 }
 
 // IsGet reports the request's method.

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/platform/bootclock"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
@@ -61,11 +62,12 @@ type Request struct {
 	isResumed      bool
 
 	isAuthenticated bool
-	hasToken        bool             // Authenticate has set tokenHash.
-	hasLateInput    bool             // Bytes have arrived since the last check of the token.
-	grant           clustermap.Grant // valid if isAuthenticated
-	adminTokenID    string           // empty for a tenant's own token
-	tokenHash       clustermap.TokenHash
+	hasToken        bool                 // Authenticate has set tokenHash.
+	hasLateInput    bool                 // Bytes have arrived since the last check of the token.
+	grant           clustermap.Grant     // valid if isAuthenticated
+	adminTokenID    string               // empty for a tenant's own token
+	tokenHash       clustermap.TokenHash // for a scoped token, that of its parent
+	scopedToken     *tenants.ScopedToken // nil for any other token
 }
 
 // Begin starts the timer of a request that the gateway noticed at startedAt. r is new or closed.

@@ -73,7 +73,7 @@ func (r *Reader) finishLookup(destination *wire.Head) (head *wire.Head, err erro
 // FindHash returns the head of any live key of the tenant whose value has hash, or ErrHashUnknown.
 func (r *Reader) FindHash(hash body.Hash) (head *wire.Head, err error) {
 	request := r.request
-	if err := request.Authorize(inflight.ActionRead, nil); err != nil {
+	if err := request.AuthorizeTenant(inflight.ActionRead); err != nil {
 		return nil, err
 	}
 	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {

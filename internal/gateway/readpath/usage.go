@@ -12,7 +12,7 @@ import (
 
 // GetUsage returns the number of the tenant's keys and the sum of their values' sizes.
 func (r *Reader) GetUsage() (keyCount, valueBytes uint64, err error) {
-	if err := r.request.Authorize(inflight.ActionList, nil); err != nil {
+	if err := r.request.AuthorizeTenant(inflight.ActionList); err != nil {
 		return 0, 0, err
 	}
 	r.request.Task.Detach()

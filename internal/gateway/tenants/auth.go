@@ -13,7 +13,7 @@ const revocationCheckTimeout = time.Second
 var (
 	// ErrTokenMissing refuses a request without a token.
 	ErrTokenMissing = apierror.Errorf(apierror.KindUnauthenticated, "token_missing", "the Authorization header has no Bearer token")
-	errTokenInvalid = apierror.Errorf(apierror.KindUnauthenticated, "token_invalid", "the token in the Authorization header is not valid")
+	errTokenInvalid = apierror.Errorf(apierror.KindUnauthenticated, "token_invalid", "the token is not valid")
 )
 
 // FindConfirmedGrant reports false if the token needs Authenticate, which may wait.

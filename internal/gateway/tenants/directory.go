@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/routing"
@@ -42,6 +44,8 @@ var errUnconfirmed = apierror.Unavailablef("too few control nodes have answered 
 type Directory struct {
 	router  *routing.Router
 	tenants *clustermap.Tenants
+	// verifiedTokens has scoped tokens by their own hashes.
+	verifiedTokens *otter.Cache[clustermap.TokenHash, *ScopedToken]
 
 	refreshTenants sharedRead // of readFromRoot
 	confirmNames   sharedRead // of readDeletions
@@ -77,6 +81,7 @@ func (d *Directory) isRecent(latest *latestTime, maxAge time.Duration, now time.
 // Start returns a directory that follows the root group until base is closed.
 func Start(base *node.Base) *Directory {
 	d := &Directory{router: base.Router, tenants: clustermap.NewTenants()}
+	d.verifiedTokens = otter.Must(&otter.Options[clustermap.TokenHash, *ScopedToken]{MaximumSize: maxVerifiedTokenCount})
 	_, firstVersion := d.tenants.Watch()
 	base.Go(func(ctx context.Context) {
 		base.Router.FollowTenants(ctx, base.Logger, d.tenants, func() { d.nodeContactAt.advance(time.Now()) })

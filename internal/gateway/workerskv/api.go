@@ -3,7 +3,6 @@
 package workerskv
 
 import (
-	"bytes"
 	"net/url"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -12,7 +11,6 @@ import (
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/inflight"
-	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
@@ -57,11 +55,8 @@ func (r *request) serve(path []byte) (err error) {
 	}
 	r.token = getToken(r.Exchange)
 	r.attempt = r.identifyAttempt()
-	if r.grant, err = r.operation.Authenticate(r.token); err != nil {
+	if r.grant, err = r.operation.AuthenticateWithoutEdge(r.token); err != nil {
 		return err
-	}
-	if r.grant.IsEdge {
-		return tenants.CheckAdmin(r.grant)
 	}
 	if err := r.checkConfinement(); err != nil {
 		return err
@@ -135,13 +130,7 @@ func getToken(exchange *httpserver.Exchange) []byte {
 // findTenant returns the tenant that the path names, if the token may use it.
 func (r *request) findTenant() (clustermap.Account, error) {
 	name := r.route.namespace
-	if own := r.grant.Tenant; !r.grant.IsAdmin() {
-		if !bytes.Equal(name, []byte(own.Name)) {
-			return clustermap.Account{}, apierror.Errorf(apierror.KindForbidden, "namespace_forbidden", "namespace is %.100q, but token %s belongs to namespace %q", name, r.grant.TokenID, own.Name)
-		}
-		return own, nil
-	}
-	tenant, err := r.operation.FindTenant(string(name))
+	tenant, err := r.operation.SelectTenantByName(name)
 	// Clients take a 404 on a key's route for an absent key.
 	if err != nil && r.route.isKeyRoute() && apierror.Classify(err).Kind == apierror.KindNotFound {
 		err = apierror.Invalidf("tenant_not_found", "namespace %.100q does not exist", name)

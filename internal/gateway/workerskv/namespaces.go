@@ -13,7 +13,6 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpio"
-	"github.com/corvane/certkv/internal/gateway/tenants"
 	"github.com/corvane/certkv/internal/gateway/writepath"
 )
 
@@ -180,7 +179,7 @@ func (r *request) deleteNamespace(name string) error {
 }
 
 func (r *request) callAdmin(method, target string, content []byte, result any) error {
-	if err := tenants.CheckAdmin(r.grant); err != nil {
+	if err := r.operation.AuthorizeAdmin(); err != nil {
 		return err
 	}
 	if r.attempt >= writepath.AttemptRetry {

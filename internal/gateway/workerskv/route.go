@@ -38,16 +38,16 @@ var resourceInputs = [...]httpio.Route{
 		{Method: http.MethodPost, HasBody: true},
 	},
 	resourceNamespace: {{Method: http.MethodGet}, {Method: http.MethodPut, HasBody: true}, {Method: http.MethodDelete}},
-	resourceValue: {
+	resourceValue: httpio.Route{
 		{Method: http.MethodGet},
 		{Method: http.MethodPut, Parameters: []string{"expiration", "expiration_ttl"}, Headers: optionHeaders, HasBody: true},
 		{Method: http.MethodDelete, Headers: optionHeaders},
-	},
-	resourceMetadata:   {{Method: http.MethodGet}},
-	resourceKeys:       {{Method: http.MethodGet, Parameters: []string{"prefix", "limit", "cursor", "start_after"}}},
-	resourceBulk:       {{Method: http.MethodPut, HasBody: true}, {Method: http.MethodDelete, HasBody: true}},
-	resourceBulkDelete: {{Method: http.MethodPost, HasBody: true}},
-	resourceBulkGet:    {{Method: http.MethodPost, HasBody: true}},
+	}.AcceptScopedTokens(),
+	resourceMetadata:   httpio.Route{{Method: http.MethodGet}}.AcceptScopedTokens(),
+	resourceKeys:       httpio.Route{{Method: http.MethodGet, Parameters: []string{"prefix", "limit", "cursor", "start_after"}}}.AcceptScopedTokens(),
+	resourceBulk:       httpio.Route{{Method: http.MethodPut, HasBody: true}, {Method: http.MethodDelete, HasBody: true}}.AcceptScopedTokens(),
+	resourceBulkDelete: httpio.Route{{Method: http.MethodPost, HasBody: true}}.AcceptScopedTokens(),
+	resourceBulkGet:    httpio.Route{{Method: http.MethodPost, HasBody: true}}.AcceptScopedTokens(),
 }
 
 // numberParameters have a floating-point type in the SDKs, some of which write 10 as 10.0.

@@ -9,14 +9,13 @@ import (
 	"unicode"
 
 	"github.com/corvane/certkv/internal/gateway/apierror"
-	"github.com/corvane/certkv/internal/gateway/tenants"
 )
 
 const maxTenantNameLength = 128
 
 // checkTitleUnused refuses the title of a namespace other than ownID, and returns all namespaces.
 func (r *request) checkTitleUnused(title, ownID string) ([]namespace, error) {
-	if err := tenants.CheckAdmin(r.grant); err != nil {
+	if err := r.operation.AuthorizeAdmin(); err != nil {
 		return nil, err
 	}
 	namespaces, err := r.listVisibleNamespaces()

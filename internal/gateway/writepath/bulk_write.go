@@ -40,7 +40,7 @@ func (b *BulkWrite) getAction() inflight.Action {
 // what ReserveMemory reserved. It stops at the first failure, except a superseded retry, and returns 504 if any write may have taken effect.
 func (w *Writer) WriteMany(writes []BulkWrite) error {
 	for _, write := range writes {
-		if err := w.request.Authorize(write.getAction(), write.Key); err != nil {
+		if err := cmp.Or(w.request.Authorize(write.getAction(), write.Key), w.request.AuthorizeValueSize(len(write.Value))); err != nil {
 			return err
 		}
 	}

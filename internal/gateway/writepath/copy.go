@@ -30,7 +30,7 @@ type CopySource struct {
 // that signed the source's may collect the body before the commit. A source key supplies the content type and metadata
 // that attributes lack.
 func (w *Writer) Copy(key []byte, source CopySource, attributes Attributes, options Options) (*wire.WriteResult, error) {
-	if err := w.request.Authorize(inflight.ActionRead, source.Key); err != nil {
+	if err := w.authorizeSource(source); err != nil {
 		return nil, err
 	}
 	// The fingerprint and the retention depend on the request alone, since the source may change between attempts.
@@ -75,6 +75,13 @@ func (w *Writer) Copy(key []byte, source CopySource, attributes Attributes, opti
 	return result, err
 }
 
+func (w *Writer) authorizeSource(source CopySource) error {
+	if source.Key != nil {
+		return w.request.Authorize(inflight.ActionRead, source.Key)
+	}
+	return w.request.AuthorizeTenant(inflight.ActionRead)
+}
+
 func (w *Writer) findSource(source CopySource) (*wire.Head, error) {
 	if source.Key != nil {
 		return w.reader.GetHead(source.Key)
@@ -84,6 +91,9 @@ func (w *Writer) findSource(source CopySource) (*wire.Head, error) {
 
 // prepareCopy makes pending a put of the value of head, and charges it.
 func (w *Writer) prepareCopy(pending *pendingWrite, key []byte, source CopySource, head *wire.Head) error {
+	if err := w.request.AuthorizeValueSize(int(head.Size)); err != nil {
+		return err
+	}
 	upload, put := &Upload{Hash: body.Hash(head.Hash), Size: int(head.Size)}, pending.mutation.GetPut()
 	pending.certification = storageclient.Certification{Upload: upload, IsReverificationOnly: true, Placement: body.Placement(head.Placement)}
 	put.Body.Hash, put.Body.Size = upload.Hash[:], head.Size

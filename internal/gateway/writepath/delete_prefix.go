@@ -34,7 +34,7 @@ type KeyVersion struct {
 
 // DeletePage deletes the versions that one page of query lists, and returns the cursor of the next page.
 func (w *Writer) DeletePage(query readpath.ListQuery) (deletedCount int64, cursor string, err error) {
-	if err := w.request.Authorize(inflight.ActionDelete, query.Prefix); err != nil {
+	if err := w.request.AuthorizePrefix(inflight.ActionDelete, query.Prefix); err != nil {
 		return 0, "", err
 	}
 	var versions []KeyVersion

@@ -61,6 +61,9 @@ func (w *Writer) isDuplicate(indexKey []byte, upload *Upload) bool {
 	if upload.Size < minDuplicateLookupSize || upload.Size <= maxSmallPutSize && w.isStoreRoundNear() {
 		return false
 	}
+	if w.request.HasScopedToken() { // The latency would show whether a key outside of the scope has this value.
+		return false
+	}
 	distance, credit := &w.service.indexDistance, &w.service.tenants.Get(w.request.Tenant.ID).searchCredit
 	if !distance.shouldCheck(credit) {
 		return false

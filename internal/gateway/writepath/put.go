@@ -52,6 +52,9 @@ func (p *CheckedPut) Store(upload *Upload, options Options) (*wire.WriteResult, 
 		upload.OnUnused = new(w.request.Reservation.Split(int64(upload.Size))).Release
 	}
 	defer upload.Release()
+	if err := w.request.AuthorizeValueSize(upload.Size); err != nil {
+		return nil, err
+	}
 
 	pending := newPendingWrite()
 	attributes.fillPut(pending.mutation.GetPut(), upload.Hash[:], upload.Size)

@@ -1,6 +1,7 @@
 package writepath
 
 import (
+	"cmp"
 	"errors"
 	"io"
 
@@ -30,9 +31,9 @@ func (w *Writer) NewUpload(data []byte) *Upload {
 // ReadValue reads and hashes source, which gives size bytes or an error. size is negative if it is unknown.
 func (w *Writer) ReadValue(source io.Reader, size int) (*Upload, error) {
 	if size < 0 {
-		return w.ReadBoundedValue(source, body.MaxSize)
+		return w.ReadBoundedValue(source, w.request.LimitValueSize(body.MaxSize))
 	}
-	if err := limits.ValidateValueSize(size); err != nil {
+	if err := cmp.Or(limits.ValidateValueSize(size), w.request.AuthorizeValueSize(size)); err != nil {
 		return nil, err
 	}
 	if size > body.ChunkSize {
