@@ -22,6 +22,7 @@ Each file records one design decision: the problem, every option with its number
 - [read-confirmation](read-confirmation.md): making a get linearizable without a lease
 - [deposed-leader-reads](deposed-leader-reads.md): reads that outlast their leader
 - [log-archive](log-archive.md): keeping the log that a new voter needs
+- [snapshot-files](snapshot-files.md): replacing a voter of a large group
 - [cold-leaders](cold-leaders.md): failover of a loaded leader
 - [full-control-disk](full-control-disk.md): a full disk under a control node's stores
 - [slow-leaders](slow-leaders.md): when a slow leader hands over

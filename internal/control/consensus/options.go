@@ -38,9 +38,11 @@ type Options struct {
 	Registerer prometheus.Registerer
 	// Throttle slows compactions. They must keep up with the writes, so only a saturation of the cores reduces it. Default: none.
 	Throttle *pace.Throttle
-	// BackgroundThrottle slows snapshots and scrubs, and follows Budget. Default: none.
+	// BackgroundThrottle slows periodic scrubs, and follows Budget. Default: none.
 	BackgroundThrottle *pace.Throttle
-	// UrgentThrottle replaces it while a group refuses requests until its scrub ends. Default: none.
+	// RecoveryThrottle slows snapshots and the scrubs that they wait for. Default: none.
+	RecoveryThrottle *pace.Throttle
+	// UrgentThrottle replaces both while a group refuses requests until its scrub ends. Default: none.
 	UrgentThrottle *pace.Throttle
 	Budget         *budget.Budget
 	// RunAtLowPriority runs a job on a thread that yields to requests, and waits for it. Default: none.

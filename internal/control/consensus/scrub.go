@@ -175,6 +175,8 @@ func (r *Replica) runScrubTask() {
 	throttle := h.options.BackgroundThrottle
 	if r.HasDiverged() {
 		throttle = h.options.UrgentThrottle
+	} else if s.scan.isUrgent {
+		throttle = h.options.RecoveryThrottle
 	}
 	byteCount, isDone, err := s.scan.runStep(throttle)
 	switch {

@@ -98,7 +98,7 @@ func (r *Replica) storeChunk(from uint64, chunk *protocol.Chunk) (isAccepted boo
 	if chunk.Sequence != s.nextSequence || s.store == nil {
 		return chunk.Sequence < s.nextSequence, nil // A duplicate is acknowledged again.
 	}
-	if err := s.loader.writeChunk(s.store, chunk, r.host.options.BackgroundThrottle); err != nil {
+	if err := s.loader.writeChunk(s.store, chunk, r.host.options.RecoveryThrottle); err != nil {
 		return false, err
 	}
 	s.nextSequence++

@@ -72,7 +72,7 @@ func (r *Replica) advanceOutgoingSnapshot() {
 		node.CompleteSnapshot(s.to, s.isDelivered)
 		h.unlock()
 	} else if needsChunk {
-		data, isLast, err := s.readChunk(h.options.SnapshotChunkBytes, h.options.BackgroundThrottle)
+		data, isLast, err := s.readChunk(h.options.SnapshotChunkBytes, h.options.RecoveryThrottle)
 		if err != nil {
 			r.logger.Error("reading a snapshot failed", "error", err, "is_damaged", s.store.isDamagedBy(err))
 		}

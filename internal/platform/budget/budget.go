@@ -67,6 +67,7 @@ type Budget struct {
 	usedAt, urgentUsedAt time.Time
 	hasRequests          bool // at the last update
 	saturation           saturation
+	recovery             recoveryFloor
 }
 
 // RecordRequests counts foreground work whose latency the node does not measure.

@@ -158,3 +158,23 @@ func TestSaturatedCoresDeferNormalWorkForABoundedTime(t *testing.T) {
 	meanShare, _ := node.runWork(2000, func(float64) time.Duration { return time.Millisecond })
 	require.Greater(t, meanShare, MinShare*2/3, "in a lasting overload")
 }
+
+func TestRecoveryFloorRisesWhileTheCoresStayBusy(t *testing.T) {
+	node, idleFraction := newTestNode(), 0.2
+	node.simulateCores(&idleFraction)
+	node.serveWithoutWork(time.Millisecond)
+	runRecovery := func(duration time.Duration) (share float64) {
+		for end := node.now.Add(duration); !node.now.After(end); node.now = node.now.Add(updateInterval) {
+			node.recordWrites(time.Millisecond)
+			share = node.useRecoveryShare(node.now)
+		}
+		return share
+	}
+	require.InDelta(t, MinShare, runRecovery(0), 0)
+	require.InDelta(t, maxRecoveryFloor, runRecovery(16*time.Second), 0)
+	require.InDelta(t, maxRecoveryFloor, runRecovery(time.Minute), 0)
+	node.recordWrites(time.Millisecond)
+	require.InDelta(t, MinShare, node.UseShare(Normal, node.now), 0, "other work")
+	node.serveWithoutWork(time.Millisecond)
+	require.InDelta(t, MinShare, runRecovery(0), 0, "the next recovery")
+}
