@@ -38,3 +38,19 @@ func TestDelayedAndRepeatedDeletionsSpareARecreatedTenant(t *testing.T) {
 		require.True(t, c.isGranted(recreated.Token), "after an attempt with deadline=%v", deadline)
 	}
 }
+
+// The leader's own uptime stands still while its virtual machine is paused.
+func TestAdminAttemptExpiresByTheUptimeOfAnotherVoter(t *testing.T) {
+	c := startCluster(t, 3)
+	tenant := c.createTenant("shop")
+	leader, now := c.gateway.Router.GetLeader(clustermap.RootGroupID), getProcessTime()
+	deletion := c.newRequest(http.MethodDelete, "/tenants/shop", "")
+	deletion.Deadline = &wire.ProcessTime{ProcessId: now.ProcessId, UptimeMs: now.UptimeMs + time.Hour.Milliseconds()}
+	for nodeID := range c.gateway.Maps.Get().Nodes {
+		expired := &wire.ProcessTime{ProcessId: now.ProcessId, UptimeMs: now.UptimeMs - 1}
+		deletion.VoterDeadlines = append(deletion.VoterDeadlines, &wire.VoterTime{NodeId: nodeID, Time: expired})
+	}
+	_, err := wire.CallAdmin.Call(c.newContext(), c.gateway.Client, leader, deletion)
+	require.ErrorContains(t, err, "the attempt has expired")
+	require.True(t, c.isGranted(tenant.Token))
+}

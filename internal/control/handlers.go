@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -108,9 +109,12 @@ func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request
 	if request.IsTimeRequest {
 		return &wire.AdminResponse{Time: getProcessTime()}, nil
 	}
+	if call.Peer.Role != credentials.RoleGateway {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "node %d is no gateway, and may ask only for the time", call.Peer.NodeID)
+	}
 	// The check follows the read of the state in which the request's names are resolved.
 	serveRequest := func(state *root.State, leader admin.Leader) (*wire.AdminResponse, error) {
-		if err := checkAdminDeadline(request.Deadline); err != nil {
+		if err := cmp.Or(n.checkVoterDeadlines(request.VoterDeadlines, leader), checkAdminDeadline(request.Deadline, getProcessTime())); err != nil {
 			return nil, err
 		}
 		return n.admin.Serve(ctx, call.Peer.NodeID, request, state, leader)

@@ -47,7 +47,7 @@ func (o *Operation) CallAdmin(request *wire.AdminRequest) (*wire.AdminResponse, 
 	request.Seed = make([]byte, adminSeedSize)
 	rand.Read(request.Seed)
 	call, deadline, mayHaveApplied := o.gateway.Router.NewAdminCall(), o.Deadline, false
-	call.WorkTimeout, call.CheckChange = workTimeouts[request.Target], o.ConfirmNoPause
+	call.WorkTimeout, call.CheckChange, call.ArrivedAt = workTimeouts[request.Target], o.ConfirmAge, o.GetEarliestArrival()
 	for {
 		attemptDeadline := o.Deadline
 		if request.IsRestart = !time.Now().Before(o.Deadline); request.IsRestart {

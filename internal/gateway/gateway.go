@@ -74,7 +74,6 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	base.Go(func(ctx context.Context) { broadcast.FollowHandovers(ctx, base.Router) })
 	base.Go(cache.RebalanceContinually)
 	base.Repeat(indexclient.ClockRefreshInterval, g.refreshClocks)
-	base.Go(base.Router.SampleUptimesContinually)
 	base.Repeat(indexclient.CommitReportInterval, g.index.ReportCommits)
 	base.Go(func(ctx context.Context) {
 		base.Router.KeepRegistered(ctx, base.NewRegistration(0), func(request *wire.HeartbeatRequest) func() {

@@ -81,7 +81,8 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 
 // serveUptime counts from the start of the simulation, because only the differences within one process matter.
 func serveUptime(server *process, _ *node, _ *wire.AdminRequest) (*wire.AdminResponse, error) {
-	return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: server.incarnation, UptimeMs: server.getElapsed().Milliseconds()}}, nil
+	uptimeMs, unixMs := server.getElapsed().Milliseconds(), server.readWallClock(server.node).UnixMilli()
+	return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: server.incarnation, UptimeMs: uptimeMs, UnixMs: unixMs}}, nil
 }
 
 func forwardCall[Q message[Q], R interface {

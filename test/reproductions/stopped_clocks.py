@@ -94,3 +94,20 @@ def read_status(connection):
         response = http.client.HTTPResponse(connection)
         response.begin()
         return response.status
+
+
+def open_changes(cluster):
+    """Returns the connections of one change of each kind that has no X-Write-Deadline, by description."""
+    return {
+        "put": cluster.client.open_raw_request("PUT", "/v1/keys/order", "Content-Length: 3", body=b"old"),
+        "delete": cluster.client.open_raw_request("DELETE", "/v1/keys/order"),
+        "admin change": cluster.admin.open_raw_request("POST", "/v1/admin/tenants", "Content-Length: 15", body=b'{"name":"late"}'),
+    }
+
+
+def list_applied_changes(cluster, connections):
+    """Takes the result of open_changes. The key "order" had the value "first"."""
+    applied = [description for description, connection in connections.items() if read_status(connection) < 300]
+    if cluster.client.wait_for_reads({"order": "first"}) != {"correct": 1}:
+        applied.append("a write of the key")
+    return applied

@@ -57,6 +57,13 @@ func (n *Node) recordReading(local Local) (pauseCount int, stepMs int64) {
 	return n.pauseCount, getStepMs(n.start, local) - (local.Suspended - n.start.Suspended).Milliseconds()
 }
 
+// GetPauseCount returns the number of this machine's pauses that are known.
+func (n *Node) GetPauseCount() uint64 {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return uint64(n.pauseCount)
+}
+
 func (n *Node) recordPause(now time.Time) { n.pauseCount, n.resumedAt = n.pauseCount+1, now }
 
 // RecordGatewaySample compares sample with the previous one, if the gateway's clock has not stepped in between. One

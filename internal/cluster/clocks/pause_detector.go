@@ -1,6 +1,7 @@
 package clocks
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,8 @@ type baseline struct {
 	missed             time.Duration
 	// The replies of this Source have been compared from coveredSince to sentAt.
 	coveredSince time.Time
+	// gapEndedAt is coveredSince if an earlier reply could not be compared with its successor, and otherwise zero.
+	gapEndedAt time.Time
 }
 
 // RecordGroupTime takes the elapsed time of a group, in the reply to a request from sentAt.
@@ -79,12 +82,14 @@ func (d *PauseDetector) recordTime(source Source, reply sourceTime, sentAt time.
 	case previous.unixMs != 0 && wallAdvanceMs >= (minAge-tolerance).Milliseconds() && wallAdvanceMs <= (maxAge+tolerance).Milliseconds():
 		// The node has restarted, and its wall clock has advanced like the local monotonic clock.
 	default:
-		previous = baseline{coveredSince: local.Now}
+		if previous = (baseline{coveredSince: local.Now}); ok {
+			previous.gapEndedAt = local.Now
+		}
 		advanceTime(&d.newSourceAt, local.Now)
 	}
 	// A reply that was on its way during a pause would be taken for evidence of another one.
 	if !d.WasDetectedSince(sentAt) && !sentAt.Before(previous.sentAt) {
-		d.baselines[source] = baseline{reply, sentAt, local.Now, d.missed, previous.coveredSince}
+		d.baselines[source] = baseline{reply, sentAt, local.Now, d.missed, previous.coveredSince, previous.gapEndedAt}
 	}
 }
 
@@ -104,6 +109,41 @@ func (d *PauseDetector) IsConclusiveSince(instant time.Time) bool {
 		}
 	}
 	return instant.Before(d.firstReplyAt)
+}
+
+// GetCoveredSince returns the instant since which the uptimes of two of the nodes that have just replied, or of the only
+// one, have had no gap. One of them may have been paused with this machine, so it takes two to exclude a pause.
+func (d *PauseDetector) GetCoveredSince(replies []*wire.VoterTime) time.Time {
+	if len(replies) == 0 {
+		return time.Time{}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	gapEnds := make([]time.Time, len(replies))
+	for index, reply := range replies {
+		gapEnds[index] = d.baselines[Source{NodeID: reply.NodeId}].gapEndedAt
+	}
+	slices.SortFunc(gapEnds, time.Time.Compare)
+	return gapEnds[min(1, len(gapEnds)-1)]
+}
+
+// ConvertDeadline returns the deadline of a request from arrivedAt in the uptime of each node with a recent sample. After a
+// pause that is not yet detected, the results are early. An uptime with a gap since arrivedAt gets a deadline that has passed.
+func (d *PauseDetector) ConvertDeadline(nodeIDs []uint32, arrivedAt, deadline, now time.Time) (deadlines []*wire.VoterTime) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, nodeID := range nodeIDs {
+		known, ok := d.baselines[Source{NodeID: nodeID}]
+		if !ok || now.Sub(known.receivedAt) > GatewaySampleLifetime {
+			continue
+		}
+		converted := &wire.ProcessTime{}
+		if !arrivedAt.Before(known.gapEndedAt) {
+			converted.ProcessId, converted.UptimeMs = known.processID, (known.elapsed + deadline.Sub(known.receivedAt)).Milliseconds()
+		}
+		deadlines = append(deadlines, &wire.VoterTime{NodeId: nodeID, Time: converted})
+	}
+	return deadlines
 }
 
 // advanceTime requires the mutex.

@@ -114,3 +114,20 @@ func TestWallClockOfARestartedNodeCanOnlyExcludeAPause(t *testing.T) {
 		require.False(t, m.WasDetectedSince(startTime), test.name)
 	}
 }
+
+func TestTwoUptimesWithoutAGapExcludeAPause(t *testing.T) {
+	m, replies := &pausedMachine{}, []*wire.VoterTime{{NodeId: 1}, {NodeId: 2}, {NodeId: 3}}
+	for _, reply := range replies {
+		m.RecordUptime(reply.NodeId, &wire.ProcessTime{ProcessId: 1}, m.readLocal().Now, m.readLocal())
+	}
+	m.age += time.Second
+	m.RecordUptime(1, &wire.ProcessTime{ProcessId: 2}, m.readLocal().Now, m.readLocal())
+	require.Zero(t, m.GetCoveredSince(replies))
+	require.Equal(t, m.readLocal().Now, m.GetCoveredSince(replies[:2]))
+	require.Equal(t, m.readLocal().Now, m.GetCoveredSince(replies[:1]))
+
+	deadlines := m.ConvertDeadline([]uint32{1, 2, 4}, startTime, startTime.Add(9*time.Second), m.readLocal().Now)
+	require.Equal(t, []*wire.VoterTime{
+		{NodeId: 1, Time: &wire.ProcessTime{}}, {NodeId: 2, Time: &wire.ProcessTime{ProcessId: 1, UptimeMs: 9000}},
+	}, deadlines)
+}

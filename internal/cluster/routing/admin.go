@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/bootclock"
@@ -27,7 +28,10 @@ type AdminCall struct {
 	// WorkTimeout is how long after its deadline an attempt waits for a change that has started.
 	WorkTimeout time.Duration
 	// CheckChange, unless nil, can refuse a change after the round trip that would show a pause of this machine.
-	CheckChange func() error
+	// That round trip shows none before coveredSince.
+	CheckChange func(coveredSince time.Time) error
+	// ArrivedAt is when the request arrived. It is set with CheckChange.
+	ArrivedAt time.Time
 
 	router *Router
 	target rpc.Target
@@ -60,13 +64,25 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 	request.Deadline = &wire.ProcessTime{
 		ProcessId: response.Time.GetProcessId(), UptimeMs: response.Time.GetUptimeMs() + time.Until(deadline).Milliseconds(),
 	}
-	if c.CheckChange != nil {
-		c.router.Pauses.RecordUptime(target.NodeID, response.Time, sentAt, bootclock.Read())
-		if err := c.CheckChange(); err != nil {
-			return nil, rpc.Errorf(rpc.CodeUnavailable, "the change was not sent: %v", err)
-		}
+	if c.CheckChange == nil {
+		return c.sendRequest(ctx, request)
 	}
-	return c.sendRequest(ctx, request)
+	pauses, current, replicaNodeIDs := &c.router.Pauses, c.router.Maps.Get(), []uint32(nil)
+	pauses.RecordUptime(target.NodeID, response.Time, sentAt, bootclock.Read())
+	var coveredSince time.Time
+	if current.HasFeatureLevel(release.FeatureLevel3) { // Each restart of release 33871786 leaves a gap.
+		replicaNodeIDs = current.OrderReplicaNodes(clustermap.RootGroupID, 0)
+		request.VoterDeadlines = pauses.ConvertDeadline(replicaNodeIDs, c.ArrivedAt, deadline, time.Now())
+		coveredSince = pauses.GetCoveredSince([]*wire.VoterTime{{NodeId: target.NodeID}})
+	}
+	if err := c.CheckChange(coveredSince); err != nil {
+		c.target, _ = c.router.selectAfterFailure(clustermap.RootGroupID, target, err) // Another replica may have had no gap.
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "the change was not sent: %v", err)
+	}
+	if response, err = c.sendRequest(ctx, request); err != nil {
+		c.router.SurveyUptimes(replicaNodeIDs, 0, func([]*wire.VoterTime) {}) // A voter may have restarted.
+	}
+	return response, err
 }
 
 func (c *AdminCall) sendRequest(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {

@@ -35,7 +35,7 @@ type Router struct {
 	DrawIndex func(count int) int
 	// StorageNodeID is set on a storage node, whose map is current only in the placement groups that concern it.
 	StorageNodeID uint32
-	// Pauses is used on a gateway, which passes it the times in the replies of control nodes.
+	// Pauses is consulted on a gateway, which passes it the times in the replies of control nodes.
 	Pauses clocks.PauseDetector
 
 	heartbeats           heartbeatSession

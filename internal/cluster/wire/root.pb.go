@@ -1093,9 +1093,8 @@ type AdminRequest struct {
 	IsTimeRequest bool `protobuf:"varint,7,opt,name=is_time_request,json=isTimeRequest,proto3" json:"is_time_request,omitempty"`
 	// The first deadline has passed, so the attempt may only continue work that an earlier one recorded.
 	IsRestart bool `protobuf:"varint,45,opt,name=is_restart,json=isRestart,proto3" json:"is_restart,omitempty"`
-	// With is_time_request, also asks the root leader for AdminResponse.voter_times.
-	AsksVoters bool `protobuf:"varint,46,opt,name=asks_voters,json=asksVoters,proto3" json:"asks_voters,omitempty"`
-	// The deadline in the uptimes of AdminResponse.voter_times, which advance while the receiver's machine is paused.
+	// The deadline in the uptimes of the root group's replicas, which advance while the leader's machine is paused.
+	// From feature level 3 on.
 	VoterDeadlines []*VoterTime `protobuf:"bytes,47,rep,name=voter_deadlines,json=voterDeadlines,proto3" json:"voter_deadlines,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1183,13 +1182,6 @@ func (x *AdminRequest) GetIsTimeRequest() bool {
 func (x *AdminRequest) GetIsRestart() bool {
 	if x != nil {
 		return x.IsRestart
-	}
-	return false
-}
-
-func (x *AdminRequest) GetAsksVoters() bool {
-	if x != nil {
-		return x.AsksVoters
 	}
 	return false
 }
@@ -1324,10 +1316,8 @@ type AdminResponse struct {
 	Time *ProcessTime `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	// Set with status 405.
 	AllowedMethods []string `protobuf:"bytes,10,rep,name=allowed_methods,json=allowedMethods,proto3" json:"allowed_methods,omitempty"`
-	// Of other voters that form a majority with the root leader. From feature level 3 on.
-	VoterTimes    []*VoterTime `protobuf:"bytes,11,rep,name=voter_times,json=voterTimes,proto3" json:"voter_times,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -1384,13 +1374,6 @@ func (x *AdminResponse) GetTime() *ProcessTime {
 func (x *AdminResponse) GetAllowedMethods() []string {
 	if x != nil {
 		return x.AllowedMethods
-	}
-	return nil
-}
-
-func (x *AdminResponse) GetVoterTimes() []*VoterTime {
-	if x != nil {
-		return x.VoterTimes
 	}
 	return nil
 }
@@ -1561,7 +1544,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x14\n" +
 	"\x05nonce\x182 \x01(\x06R\x05nonce\x122\n" +
 	"\x15is_damage_uncommitted\x183 \x01(\bR\x13isDamageUncommitted\x12\x17\n" +
-	"\aterm_id\x184 \x01(\x06R\x06termId\"\xd1\x02\n" +
+	"\aterm_id\x184 \x01(\x06R\x06termId\"\xb0\x02\n" +
 	"\fAdminRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +
@@ -1571,9 +1554,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\bdeadline\x18\x06 \x01(\v2\x13.certkv.ProcessTimeR\bdeadline\x12&\n" +
 	"\x0fis_time_request\x18\a \x01(\bR\risTimeRequest\x12\x1d\n" +
 	"\n" +
-	"is_restart\x18- \x01(\bR\tisRestart\x12\x1f\n" +
-	"\vasks_voters\x18. \x01(\bR\n" +
-	"asksVoters\x12:\n" +
+	"is_restart\x18- \x01(\bR\tisRestart\x12:\n" +
 	"\x0fvoter_deadlines\x18/ \x03(\v2\x11.certkv.VoterTimeR\x0evoterDeadlines\"M\n" +
 	"\tVoterTime\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12'\n" +
@@ -1582,15 +1563,13 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1b\n" +
 	"\tuptime_ms\x18\x02 \x01(\x03R\buptimeMs\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xc1\x01\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\x8d\x01\n" +
 	"\rAdminResponse\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12'\n" +
 	"\x04time\x18\x03 \x01(\v2\x13.certkv.ProcessTimeR\x04time\x12'\n" +
 	"\x0fallowed_methods\x18\n" +
-	" \x03(\tR\x0eallowedMethods\x122\n" +
-	"\vvoter_times\x18\v \x03(\v2\x11.certkv.VoterTimeR\n" +
-	"voterTimes\"J\n" +
+	" \x03(\tR\x0eallowedMethods\"J\n" +
 	"\x12DeclareLostRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIdsB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
@@ -1648,12 +1627,11 @@ var file_internal_cluster_wire_root_proto_depIdxs = []int32{
 	12, // 14: certkv.AdminRequest.voter_deadlines:type_name -> certkv.VoterTime
 	13, // 15: certkv.VoterTime.time:type_name -> certkv.ProcessTime
 	13, // 16: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
-	12, // 17: certkv.AdminResponse.voter_times:type_name -> certkv.VoterTime
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_root_proto_init() }

@@ -358,7 +358,6 @@ func (m *AdminRequest) CloneVT() *AdminRequest {
 	r.Deadline = m.Deadline.CloneVT()
 	r.IsTimeRequest = m.IsTimeRequest
 	r.IsRestart = m.IsRestart
-	r.AsksVoters = m.AsksVoters
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -440,13 +439,6 @@ func (m *AdminResponse) CloneVT() *AdminResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AllowedMethods = tmpContainer
-	}
-	if rhs := m.VoterTimes; rhs != nil {
-		tmpContainer := make([]*VoterTime, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.VoterTimes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1034,9 +1026,6 @@ func (this *AdminRequest) EqualVT(that *AdminRequest) bool {
 	if this.IsRestart != that.IsRestart {
 		return false
 	}
-	if this.AsksVoters != that.AsksVoters {
-		return false
-	}
 	if len(this.VoterDeadlines) != len(that.VoterDeadlines) {
 		return false
 	}
@@ -1133,23 +1122,6 @@ func (this *AdminResponse) EqualVT(that *AdminResponse) bool {
 		vy := that.AllowedMethods[i]
 		if vx != vy {
 			return false
-		}
-	}
-	if len(this.VoterTimes) != len(that.VoterTimes) {
-		return false
-	}
-	for i, vx := range this.VoterTimes {
-		vy := that.VoterTimes[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &VoterTime{}
-			}
-			if q == nil {
-				q = &VoterTime{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2265,18 +2237,6 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xfa
 		}
 	}
-	if m.AsksVoters {
-		i--
-		if m.AsksVoters {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.IsRestart {
 		i--
 		if m.IsRestart {
@@ -2473,18 +2433,6 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.VoterTimes) > 0 {
-		for iNdEx := len(m.VoterTimes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.VoterTimes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x5a
-		}
 	}
 	if len(m.AllowedMethods) > 0 {
 		for iNdEx := len(m.AllowedMethods) - 1; iNdEx >= 0; iNdEx-- {
@@ -3012,9 +2960,6 @@ func (m *AdminRequest) SizeVT() (n int) {
 	if m.IsRestart {
 		n += 3
 	}
-	if m.AsksVoters {
-		n += 3
-	}
 	if len(m.VoterDeadlines) > 0 {
 		for _, e := range m.VoterDeadlines {
 			l = e.SizeVT()
@@ -3081,12 +3026,6 @@ func (m *AdminResponse) SizeVT() (n int) {
 	if len(m.AllowedMethods) > 0 {
 		for _, s := range m.AllowedMethods {
 			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.VoterTimes) > 0 {
-		for _, e := range m.VoterTimes {
-			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -6147,26 +6086,6 @@ func (m *AdminRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRestart = bool(v != 0)
-		case 46:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AsksVoters", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AsksVoters = bool(v != 0)
 		case 47:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterDeadlines", wireType)
@@ -6601,40 +6520,6 @@ func (m *AdminResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.AllowedMethods = append(m.AllowedMethods, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VoterTimes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.VoterTimes = append(m.VoterTimes, &VoterTime{})
-			if err := m.VoterTimes[len(m.VoterTimes)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-				return err
-			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9864,26 +9749,6 @@ func (m *AdminRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRestart = bool(v != 0)
-		case 46:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AsksVoters", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AsksVoters = bool(v != 0)
 		case 47:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterDeadlines", wireType)
@@ -10319,40 +10184,6 @@ func (m *AdminResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.AllowedMethods = append(m.AllowedMethods, stringValue)
-			iNdEx = postIndex
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VoterTimes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.VoterTimes = append(m.VoterTimes, &VoterTime{})
-			if err := m.VoterTimes[len(m.VoterTimes)-1].unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-				return err
-			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

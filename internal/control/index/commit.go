@@ -19,9 +19,13 @@ func (s *Service) ReportClock(sample *wire.GatewayClock, reply func(*wire.Empty,
 func (s *Service) Execute(request *wire.ExecuteRequest, reply func(*wire.CommitResponse, error)) {
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
 	s.clocks.DetectPause(request.GatewayClock, s.options.ReadLocalClocks())
-	g, _, err := s.getVerifiedGroup(request.GroupId)
+	g, status, err := s.getVerifiedGroup(request.GroupId)
 	if err != nil {
 		reply(nil, err)
+		return
+	}
+	if !g.acceptsPauseCheck(request.PauseCheck, status.Term) {
+		reply(g.refuseUncheckedWrites(len(request.Submissions)), nil)
 		return
 	}
 	s.values.addOffers(request.OfferedValues)
@@ -57,6 +61,9 @@ func (g *group) buildCommitResponse(committed commitResult) *wire.CommitResponse
 	response.TimeMs, response.ElapsedMs = clock.NowMs, g.getReportedElapsedMs(clock)
 	if clock.IsUncertain() && g.hasPendingDowntime() {
 		response.LatestTimeMs = clock.LatestMs
+	}
+	if len(outcomes) == 0 || g.lacksSpareVoter.Load() {
+		response.PauseCheckRule = g.buildPauseCheckRule()
 	}
 	response.Position = committed.position
 	results := make([]wire.WriteResult, len(outcomes))

@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/witness"
@@ -41,6 +42,8 @@ type group struct {
 	sample     keySample
 	ledger     *witness.Ledger
 	readGate   *eventloop.WaitGate // nil without an event loop
+
+	lacksSpareVoter atomic.Bool
 }
 
 func newGroup(service *Service, id uint32) *group {

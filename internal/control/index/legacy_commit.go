@@ -13,6 +13,9 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 		for _, result := range response.GetResults() {
 			result.Status = convertToLegacyStatus(result.Status)
 		}
+		if err == nil {
+			response.PauseCheckRule = nil // A CommitRequest has no pause check.
+		}
 		reply(response, err)
 	})
 }

@@ -27,6 +27,8 @@ type Client struct {
 	pendingReports sync.Map // the set of control nodes with a call of ReportCommits
 	rounds         *roundSchedule
 	commits        *eventloop.Batcher[*Commit]
+	pauseChecks    pauseChecks
+	surveys        *eventloop.Batcher[*uptimeSurvey]
 	readBarriers   prometheus.Counter
 }
 
@@ -38,6 +40,7 @@ func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c.rounds = newRoundSchedule(base.Loop, c.startReadRound)
 	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)
 	c.commits.EarlySchedule = base.Loop.Pacing.GetCertifiedCommitTime
+	c.pauseChecks.byGroup, c.surveys = map[uint32]groupPauseCheck{}, eventloop.NewBatcher(base.Loop, c.sendSurveys)
 	c.readBarriers = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "read_barriers_total", Help: "Lookup batches whose term the gateway could not confirm itself.",
 	})

@@ -84,7 +84,9 @@ func (c *Client) sampleGroupTime(groupID uint32) {
 		c.recordGroupTime(groupID, response.GetElapsedMs(), sentAt, 0)
 		if err != nil {
 			c.RequestWallClockReport()
+			return
 		}
+		c.pauseChecks.recordRule(groupID, response.PauseCheckRule)
 	})
 }
 
@@ -100,7 +102,7 @@ func (c *Client) buildClockSample() *wire.GatewayClock {
 func (c *Client) RequestWallClockReport() { c.reporter.RequestReport() }
 
 // ReportWallClock regularly sends this process's wall clock to each node with a replica of an index group. Followers
-// get it too, so that a new leader need not wait for it. It does not block.
+// get it too, so that a new leader need not wait for it. It also samples their uptimes, and does not block.
 func (c *Client) ReportWallClock() {
 	local, current := bootclock.Read(), c.Maps.Get()
 	if current.Epoch == 0 {
@@ -110,6 +112,7 @@ func (c *Client) ReportWallClock() {
 	if !isDue {
 		return
 	}
+	c.Router.SampleUptimes()
 	groupIDsByNodeID := map[uint32]uint32{}
 	for _, groupID := range slices.Sorted(maps.Keys(current.Groups)) {
 		if groupID == clustermap.RootGroupID {

@@ -22,6 +22,7 @@ type Commit struct {
 	MapEpoch uint64
 
 	submission wire.Submission
+	pauseCheck *wire.PauseCheck // nil without CheckPauses
 	deadline   time.Time
 	finished   eventloop.Event
 	err        error
@@ -58,6 +59,7 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 	for _, item := range items {
 		if item.hasCommand() {
 			request.Submissions = append(request.Submissions, &item.submission)
+			request.PauseCheck = mergePauseChecks(request.PauseCheck, item.pauseCheck)
 		}
 		if item.deadline.Before(deadline) {
 			deadline = item.deadline
@@ -70,6 +72,9 @@ func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {
 			err = rpc.Errorf(rpc.CodeUnknown, "group %d returned %d results for %d commands", groupID, len(response.Results), len(request.Submissions))
 		}
 		c.recordGroupTime(groupID, response.GetElapsedMs(), sentAt, 0)
+		if err == nil {
+			c.pauseChecks.recordRule(groupID, response.PauseCheckRule)
+		}
 		c.finishCommits(groupID, items, response, err)
 	}
 	if len(request.Submissions) == 0 {

@@ -32,11 +32,24 @@ func (r *Request) EndIndexCall() error {
 // after that reply. It waits if a new group or a restarted node has answered, whose time has nothing to be compared with.
 func (r *Request) ConfirmNoPause() error { return r.confirmNoPauseAt(bootclock.Read()) }
 
-func (r *Request) confirmNoPauseAt(local bootclock.Reading) error {
-	pauses, arrivedAt := &r.admitter.Router.Pauses, r.ArrivedAt
-	if r.StartedAt.Before(arrivedAt) {
-		arrivedAt = r.StartedAt
+// ConfirmAge is ConfirmNoPause after replies that show no pause before coveredSince.
+func (r *Request) ConfirmAge(coveredSince time.Time) error {
+	if r.GetEarliestArrival().Before(coveredSince) {
+		return errAgeUnknown
 	}
+	return r.ConfirmNoPause()
+}
+
+// GetEarliestArrival returns the instant since which a pause makes the request's age unknown.
+func (r *Request) GetEarliestArrival() time.Time {
+	if r.StartedAt.Before(r.ArrivedAt) {
+		return r.StartedAt
+	}
+	return r.ArrivedAt
+}
+
+func (r *Request) confirmNoPauseAt(local bootclock.Reading) error {
+	pauses, arrivedAt := &r.admitter.Router.Pauses, r.GetEarliestArrival()
 	for ; ; local = bootclock.Read() {
 		isConclusive := pauses.IsConclusiveSince(arrivedAt) // The reply that makes it so may be the one that shows a pause.
 		switch {

@@ -20,6 +20,7 @@ var (
 	errCommitTooLate  = errors.New("the index group did not commit before the deadline; check the load and disks of its voters")
 	errSuperseded     = apierror.NewWriteFailure(true, errors.New("this retry was not applied, because an equal write has committed and the key has changed since"))
 	errTooManyResults = errors.New("the results of the tenant's recent writes fill its share of the index group's memory; lower its write rate")
+	errUncheckedPause = errors.New("the leader or its voters have changed since the gateway read their uptimes")
 	errDamaged        = errors.New("the command was damaged in the index leader; check that node's memory")
 )
 
@@ -104,7 +105,7 @@ func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err er
 			return nil, apierror.Errorf(apierror.KindUnavailable, "storage_full", "the request did not take effect: %v", err)
 		case errors.Is(err, storageclient.ErrTooFewCopies) && !pending.mayHaveApplied:
 			return nil, err
-		case errors.Is(err, errGroupSilent):
+		case errors.Is(err, errGroupSilent), errors.Is(err, indexclient.ErrAgeUnknown):
 			return nil, apierror.NewWriteFailure(pending.mayHaveApplied, err)
 		}
 	}
@@ -138,6 +139,11 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		put.ReceiptEpoch, put.Body.Placement = pending.certification.Epoch, uint32(pending.certification.Placement)
 	}
 
+	if !pending.clientDeadline.isPresent() {
+		if err := s.index.CheckPauses(request.Task, &pending.Commit, request.GetEarliestArrival()); err != nil {
+			return err
+		}
+	}
 	if err := request.ConfirmValidity(); err != nil { // This process may have been paused while the group's elapsed time stood still.
 		return err
 	}
@@ -204,6 +210,8 @@ func (s *Service) evaluateResult(pending *pendingWrite) error {
 		return pending.describeRefusal(indexclient.ErrTimeUncertain)
 	case wire.WriteStatus_WRITE_STATUS_CHECKSUM_MISMATCH:
 		return pending.describeRefusal(errDamaged)
+	case wire.WriteStatus_WRITE_STATUS_PAUSE_CHECK_REQUIRED:
+		return pending.describeRefusal(errUncheckedPause)
 	case wire.WriteStatus_WRITE_STATUS_TOO_MANY_RESULTS:
 		return errTooManyResults
 	default:
