@@ -1545,6 +1545,7 @@ components:
         tenant: {type: string}
         key: {$ref: "#/components/schemas/Key"}
         hash: {$ref: "#/components/schemas/Hash"}
+        is_in_history: {type: boolean, description: The body is that of an earlier version of the key.}
     TargetGroup:
       type: object
       required: [targets, labels]

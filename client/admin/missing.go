@@ -26,6 +26,8 @@ func (c *Client) ListMissing(ctx context.Context) (*MissingList, error) {
 
 // SortMissingKeys orders keys by tenant and key, and removes repetitions.
 func SortMissingKeys(keys []MissingKey) []MissingKey {
-	slices.SortFunc(keys, func(a, b MissingKey) int { return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Key, b.Key)) })
+	slices.SortStableFunc(keys, func(a, b MissingKey) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Hash, b.Hash))
+	})
 	return slices.Compact(keys)
 }

@@ -305,6 +305,8 @@ type MissingKey struct {
 	Tenant string `json:"tenant"`
 	Key    string `json:"key"`
 	Hash   string `json:"hash"`
+	// IsInHistory is set if the body is that of an earlier version.
+	IsInHistory bool `json:"is_in_history,omitempty"`
 }
 
 // ReconcileResult answers POST /reconcile.

@@ -233,7 +233,11 @@ func addMissingKeys(table *Table, heading string, keys []admin.MissingKey) {
 		table.AddRow("TENANT", "HASH", heading)
 	}
 	for _, key := range keys {
-		table.AddRow(key.Tenant, key.Hash, key.Key)
+		if key.IsInHistory {
+			table.AddRow(key.Tenant, key.Hash, key.Key, "an earlier version")
+		} else {
+			table.AddRow(key.Tenant, key.Hash, key.Key)
+		}
 	}
 }
 

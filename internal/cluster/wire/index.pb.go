@@ -1727,9 +1727,11 @@ type FindKeysResponse struct {
 	Keys       [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	StorageIds [][]byte `protobuf:"bytes,2,rep,name=storage_ids,json=storageIds,proto3" json:"storage_ids,omitempty"`
 	// From the keys' heads. Release 33871786 omits them, and its storage ids equal the hashes.
-	Hashes        [][]byte `protobuf:"bytes,3,rep,name=hashes,proto3" json:"hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hashes [][]byte `protobuf:"bytes,3,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	// The positions in keys at which only a history record has the body, in order.
+	HistoryIndexes []uint32 `protobuf:"varint,50,rep,packed,name=history_indexes,json=historyIndexes,proto3" json:"history_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindKeysResponse) Reset() {
@@ -1786,6 +1788,13 @@ func (x *FindKeysResponse) GetStorageIds() [][]byte {
 func (x *FindKeysResponse) GetHashes() [][]byte {
 	if x != nil {
 		return x.Hashes
+	}
+	return nil
+}
+
+func (x *FindKeysResponse) GetHistoryIndexes() []uint32 {
+	if x != nil {
+		return x.HistoryIndexes
 	}
 	return nil
 }
@@ -2508,13 +2517,14 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\vstorage_ids\x18\x02 \x03(\fR\n" +
 	"storageIds\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"z\n" +
+	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"\xa3\x01\n" +
 	"\x10FindKeysResponse\x12\x19\n" +
 	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1f\n" +
 	"\vstorage_ids\x18\x02 \x03(\fR\n" +
 	"storageIds\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\fR\x06hashes\"L\n" +
+	"\x06hashes\x18\x03 \x03(\fR\x06hashes\x12'\n" +
+	"\x0fhistory_indexes\x182 \x03(\rR\x0ehistoryIndexes\"L\n" +
 	"\x12PurgeTenantRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x06R\btenantId\"K\n" +

@@ -590,10 +590,8 @@ type Ownership struct {
 	Migration *Migration `protobuf:"bytes,10,opt,name=migration,proto3" json:"migration,omitempty"`
 	// The body.FingerprintKey of compact references and hints, from feature level 3 on. It never changes.
 	FingerprintKey []byte `protobuf:"bytes,11,opt,name=fingerprint_key,json=fingerprintKey,proto3" json:"fingerprint_key,omitempty"`
-	// After group time has gone back: history records up to this time may remain.
-	RewoundHistoryMs int64 `protobuf:"varint,50,opt,name=rewound_history_ms,json=rewoundHistoryMs,proto3" json:"rewound_history_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ownership) Reset() {
@@ -687,13 +685,6 @@ func (x *Ownership) GetFingerprintKey() []byte {
 		return x.FingerprintKey
 	}
 	return nil
-}
-
-func (x *Ownership) GetRewoundHistoryMs() int64 {
-	if x != nil {
-		return x.RewoundHistoryMs
-	}
-	return 0
 }
 
 // The group executes no write in span whose deadline_routes_epoch is below routes_epoch.
@@ -807,7 +798,7 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
 	"\x0fmay_be_downtime\x18\x03 \x01(\bR\rmayBeDowntime\x12'\n" +
 	"\x0fis_contradicted\x18U \x01(\bR\x0eisContradicted\x12'\n" +
-	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\xbe\x03\n" +
+	"\x0fincludes_outage\x18[ \x01(\bR\x0eincludesOutage\"\x90\x03\n" +
 	"\tOwnership\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.certkv.SpanR\x05spans\x12(\n" +
@@ -818,8 +809,7 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x12routes_epoch_floor\x18r \x01(\x04R\x10routesEpochFloor\x12/\n" +
 	"\tmigration\x18\n" +
 	" \x01(\v2\x11.certkv.MigrationR\tmigration\x12'\n" +
-	"\x0ffingerprint_key\x18\v \x01(\fR\x0efingerprintKey\x12,\n" +
-	"\x12rewound_history_ms\x182 \x01(\x03R\x10rewoundHistoryMs\"S\n" +
+	"\x0ffingerprint_key\x18\v \x01(\fR\x0efingerprintKey\"S\n" +
 	"\fImportRecord\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12!\n" +
 	"\froutes_epoch\x18\x02 \x01(\x04R\vroutesEpochB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"

@@ -228,7 +228,6 @@ func (m *Ownership) CloneVT() *Ownership {
 	r.FeatureLevel = m.FeatureLevel
 	r.RoutesEpochFloor = m.RoutesEpochFloor
 	r.Migration = m.Migration.CloneVT()
-	r.RewoundHistoryMs = m.RewoundHistoryMs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -628,9 +627,6 @@ func (this *Ownership) EqualVT(that *Ownership) bool {
 		return false
 	}
 	if string(this.FingerprintKey) != string(that.FingerprintKey) {
-		return false
-	}
-	if this.RewoundHistoryMs != that.RewoundHistoryMs {
 		return false
 	}
 	if len(this.Imports) != len(that.Imports) {
@@ -1294,13 +1290,6 @@ func (m *Ownership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
-	if m.RewoundHistoryMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewoundHistoryMs))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
-	}
 	if len(m.FingerprintKey) > 0 {
 		i -= len(m.FingerprintKey)
 		copy(dAtA[i:], m.FingerprintKey)
@@ -1709,9 +1698,6 @@ func (m *Ownership) SizeVT() (n int) {
 	l = len(m.FingerprintKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.RewoundHistoryMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RewoundHistoryMs))
 	}
 	if len(m.Imports) > 0 {
 		for _, e := range m.Imports {
@@ -3499,25 +3485,6 @@ func (m *Ownership) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.FingerprintKey = []byte{}
 			}
 			iNdEx = postIndex
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RewoundHistoryMs", wireType)
-			}
-			m.RewoundHistoryMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RewoundHistoryMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 113:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Imports", wireType)
@@ -5451,25 +5418,6 @@ func (m *Ownership) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.FingerprintKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 50:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RewoundHistoryMs", wireType)
-			}
-			m.RewoundHistoryMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RewoundHistoryMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 113:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Imports", wireType)

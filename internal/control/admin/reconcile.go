@@ -113,7 +113,9 @@ func (c *call) findKeys(bodies scheduler.Bodies, scan keyScan) (keys []api.Missi
 			if index < len(response.Hashes) {
 				hash = body.Hash(response.Hashes[index])
 			}
-			keys = append(keys, api.MissingKey{Tenant: formatKeyOwner(tenantID, c.state.Tenants.FindByID(tenantID)), Key: string(key), Hash: hash.String()})
+			_, isInHistory := slices.BinarySearch(response.HistoryIndexes, uint32(index))
+			owner := formatKeyOwner(tenantID, c.state.Tenants.FindByID(tenantID))
+			keys = append(keys, api.MissingKey{Tenant: owner, Key: string(key), Hash: hash.String(), IsInHistory: isInHistory})
 		}
 	}
 	keys = api.SortMissingKeys(keys)

@@ -44,11 +44,12 @@ type group struct {
 	readGate   *eventloop.WaitGate // nil without an event loop
 
 	lacksSpareVoter atomic.Bool
+	historyQuotas   *historyQuotas
 }
 
 func newGroup(service *Service, id uint32) *group {
 	g := &group{id: id, service: service, machine: state.NewMachine(service.options.CacheBytes, service.metrics.applyReads)}
-	g.ledger, g.clock = witness.NewLedger(), newGroupClock(g)
+	g.ledger, g.clock, g.historyQuotas = witness.NewLedger(), newGroupClock(g), newHistoryQuotas()
 	g.committer, g.maintainer, g.migrator = newCommitter(g), newMaintainer(g), newMigrator(g)
 	return g
 }

@@ -21,6 +21,10 @@ func (s *Service) ListKeys(request *wire.ListKeysRequest, reply func(*wire.ListK
 		reply(nil, rpc.Errorf(rpc.CodeInvalid, "limit is 0, expected at least 1"))
 		return
 	}
+	if request.AsOfMs != 0 && (request.AsOfMs < 0 || len(request.Start) < wire.TenantIDSize) {
+		reply(nil, rpc.Errorf(rpc.CodeInvalid, "as_of_ms is %d and start has %d bytes, expected a positive time and a tenant id", request.AsOfMs, len(request.Start)))
+		return
+	}
 	s.RecordWitnessedCommit(request.GroupId, request.Witnessed)
 	s.clocks.DetectPause(request.GatewayClock, s.options.ReadLocalClocks())
 	g, status, err := s.getVerifiedGroup(request.GroupId)
@@ -51,7 +55,7 @@ type list struct {
 }
 
 func (l *list) readCache(err error) {
-	if err == nil && len(l.request.Hash) == 0 {
+	if err == nil && len(l.request.Hash) == 0 && l.request.AsOfMs == 0 {
 		err = l.group.machine.ReadCachedEntries(l.page)
 	}
 	l.scanRest(err)
@@ -81,6 +85,9 @@ func (l *list) scanRest(err error) {
 }
 
 func (l *list) scan() error {
+	if l.request.AsOfMs != 0 {
+		return l.group.machine.ScanPastEntries(l.page)
+	}
 	if len(l.request.Hash) == 0 {
 		return l.group.machine.ScanEntries(l.page)
 	}

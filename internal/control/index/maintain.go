@@ -27,7 +27,7 @@ const (
 	exportingTimeout = 30 * time.Second
 )
 
-// maintainer does a leader's background work: it removes expired and purged heads, ends moves, and
+// maintainer does a leader's background work: it removes expired and purged heads and old history, ends moves, and
 // measures the load.
 type maintainer struct {
 	group   *group
@@ -68,6 +68,7 @@ func (m *maintainer) runMaintenance() {
 	if m.ledTerm != status.Term {
 		m.ledTerm = status.Term
 		m.recordMoveActivity()
+		m.group.historyQuotas.clearLimits()
 		m.group.load.reset(m.runtime.Now())
 	}
 	m.task.Schedule(maintenanceInterval)
@@ -113,7 +114,8 @@ func (m *maintainer) sweep(clock clocks.Reading) error {
 		if err = errors.Join(err, batch.AddPriorityKeys(s, m.priority.takeTenants)); len(batch.Keys) > expiredCount {
 			priority = budget.Urgent
 		}
-		return errors.Join(err, batch.AddPurgedKeys(s, &m.group.machine.Tenants))
+		tenants, excessBytes := &m.group.machine.Tenants, m.group.historyQuotas.listExcessBytes(m.group.machine, m.runtime.Now())
+		return errors.Join(err, batch.AddOldRecords(s, tenants, clock.NowMs, excessBytes), batch.AddPurgedKeys(s, tenants))
 	})
 	if err != nil {
 		return err
@@ -123,13 +125,14 @@ func (m *maintainer) sweep(clock clocks.Reading) error {
 	} else if move != nil {
 		m.proposeMovePhase(move, state.PhaseDiscarded)
 	}
-	if len(batch.Keys) == 0 && batch.RewindFromMs == 0 {
+	sweptCount := len(batch.Keys) + len(batch.Records)
+	if sweptCount == 0 && batch.RewindFromMs == 0 {
 		if m.cursors = batch.Cursors; batch.HasMoreExpired {
 			m.task.Schedule(sweepInterval)
 		}
 		return nil
 	}
-	entry := &wire.IndexEntry{SweepKeys: batch.Keys, RewindFromMs: batch.RewindFromMs}
+	entry := &wire.IndexEntry{SweepKeys: batch.Keys, SweepRecords: batch.Records, OverQuotaTenantIds: batch.OverQuotaTenantIDs, RewindFromMs: batch.RewindFromMs}
 	m.group.attachPreviousHeads(entry, batch.Keys, false)
 	m.group.service.metrics.sweptKeys.Add(float64(len(batch.Keys)))
 	m.isSweeping.Store(true)
@@ -139,9 +142,9 @@ func (m *maintainer) sweep(clock clocks.Reading) error {
 		}
 		m.isSweeping.Store(false)
 		if err == nil && batch.HasMoreExpired {
-			m.task.Schedule(sweepInterval + m.group.computePause(priority, len(batch.Keys), sweepDurationPerKey))
+			m.task.Schedule(sweepInterval + m.group.computePause(priority, sweptCount, sweepDurationPerKey))
 		} else if err == nil && batch.HasMorePurged {
-			m.task.Schedule(purgeInterval + m.group.computePause(priority, len(batch.Keys), sweepDurationPerKey))
+			m.task.Schedule(purgeInterval + m.group.computePause(priority, sweptCount, sweepDurationPerKey))
 		}
 	})
 	return nil

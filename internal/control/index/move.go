@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -59,16 +58,20 @@ func checkMoveStep(step *wire.StepMoveRequest) error {
 	case len(chunk.GetKeys()) != len(chunk.GetHeads()) || len(chunk.GetResults())%state.ResultRecordSize != 0:
 		return rpc.Errorf(rpc.CodeInvalid, "chunk has %d keys, %d heads and %d bytes of results", len(chunk.Keys), len(chunk.Heads), len(chunk.Results))
 	}
-	if err := wire.CheckKnownHeads(chunk.GetHeads()...); err != nil {
+	keys, heads := slices.Clip(chunk.GetKeys()), slices.Clip(chunk.GetHeads())
+	for _, record := range chunk.GetHistoryRecords() {
+		keys, heads = append(keys, record.Key), append(heads, record.ReplacedHead)
+	}
+	if err := wire.CheckKnownHeads(heads...); err != nil {
 		return rpc.Errorf(rpc.CodeInvalid, "%v", err)
 	}
-	return checkKeys(chunk.GetKeys()...)
+	return checkKeys(keys...)
 }
 
-// checkSourceLevel keeps chosen placements out of a group below feature level 3, which has no key for their hints.
+// checkSourceLevel keeps chosen placements and history out of a group below feature level 3, which has no key for their sums.
 func (g *group) checkSourceLevel(chunk *wire.MoveChunk) error {
 	isChosen := func(head []byte) bool { return store.ParseHeadSummary(head).Placement != body.PlacedByHash }
-	if !g.service.options.Maps.Get().HasFeatureLevel(release.FeatureLevel3) && slices.ContainsFunc(chunk.Heads, isChosen) {
+	if !g.service.options.Maps.Get().HasFeatureLevel(release.FeatureLevel3) && (len(chunk.Histories) > 0 || slices.ContainsFunc(chunk.Heads, isChosen)) {
 		return rpc.Errorf(rpc.CodeUnavailable, "the chunk needs feature level %d, which the leader of group %d has not received", release.FeatureLevel3, g.id)
 	}
 	return nil
@@ -123,7 +126,7 @@ func (g *group) computeExportPause(chunk *wire.MoveChunk) time.Duration {
 	if chunk == nil || !HasMoreHeads(chunk) {
 		return 0
 	}
-	return g.computePause(budget.Urgent, len(chunk.Keys), exportDurationPerKey)
+	return g.computePause(budget.Urgent, len(chunk.Keys)+len(chunk.HistoryRecords), exportDurationPerKey)
 }
 
 // GetMove returns the newest move of a group that this node leads, or nil.
@@ -135,7 +138,7 @@ func (s *Service) GetMove(groupID uint32) (*wire.MoveProgress, error) {
 	return g.machine.GetSummary().Ownership.Move, nil
 }
 
-// HasMoreHeads reports whether the export that follows chunk continues with the span's heads.
+// HasMoreHeads reports whether the export that follows chunk continues with the span's heads or their history.
 func HasMoreHeads(chunk *wire.MoveChunk) bool {
-	return !chunk.IsCaughtUp && bytes.HasPrefix(chunk.NextCursor, []byte{store.HeadPrefix})
+	return !chunk.IsCaughtUp && state.IsInInitialCopy(chunk.NextCursor)
 }

@@ -125,6 +125,8 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.Commit, s.Commit)
 	handle(server, wire.ListKeys, s.ListKeys)
 	handle(server, wire.ListChanges, s.ListChanges)
+	handle(server, wire.ReadHistory, s.ReadHistory)
+	handle(server, wire.SetHistory, s.SetHistory)
 	handle(server, wire.ListReferences, func(request *wire.ListReferencesRequest, reply func(*wire.ListReferencesResponse, error)) {
 		if err := server.CheckBacklog(); err != nil {
 			reply(nil, err)

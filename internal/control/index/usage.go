@@ -25,6 +25,7 @@ func (s *Service) GetUsage(request *wire.GetUsageRequest, reply func(*wire.GetUs
 		return func(read *state.Snapshot) (*wire.GetUsageResponse, error) {
 			response, err := g.machine.MeasureUsage(read, request.TenantIds, canScan)
 			if err == nil {
+				g.historyQuotas.markReadUsages(response.HistoryUsages)
 				_, err = g.checkLeadership()
 			}
 			return response, err

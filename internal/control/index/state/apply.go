@@ -34,8 +34,10 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	switch {
 	case len(decoded.commands) > 0:
 		result, err = m.applyCommands(decoded)
-	case len(entry.SweepKeys) > 0:
-		err = m.applySweep(entry)
+	case len(entry.SweepKeys)+len(entry.SweepRecords) > 0:
+		err = errors.Join(m.applySweep(entry), m.applyRecordSweep(entry))
+	case entry.HistorySettings != nil:
+		err = m.applyHistorySettings(entry)
 	case entry.MoveStep != nil:
 		result, err = m.applyMoveStep(entry)
 	case entry.MigrationStep != nil:
@@ -47,7 +49,7 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	case len(entry.InitialSpans) > 0:
 		err = m.saveOwnership(entry.InitialSpans, nil)
 	}
-	if err != nil {
+	if err = cmp.Or(err, m.historyErr); err != nil {
 		return nil, fmt.Errorf("apply index entry %d: %w", logged.Index, err)
 	}
 	m.results.writeRecords(batch, logged.Index)
@@ -64,8 +66,11 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 // applySweep judges each head now, because the leader may have chosen the keys long ago. It trusts only a copy
 // that leads to a removal, so that a damaged leader cannot make the heads of the other replicas differ.
 func (m *Machine) applySweep(entry *wire.IndexEntry) error {
+	if len(m.histories) > 0 && len(entry.SweepKeys) > 0 {
+		m.next.lastVersion++ // for the history records of the removals
+	}
 	for position, key := range entry.SweepKeys {
-		isPurged := m.next.IsMoving(key, PhaseReleased) || m.next.IsMoving(key, PhaseDiscarding) || m.Tenants.IsDeleted(store.GetTenantID(key))
+		isPurged := m.isPurged(key)
 		previous, err := m.readPrevious(entry, position, key, func(copied store.HeadSummary) bool {
 			return isPurged && copied.Exists() || m.next.hasExpired(key, copied.Expiry) &&
 				m.isExpiryIndexed(store.ExpiryPrefix, key, copied.ExpiresAtMs) && m.isExpiryIndexed(store.ElapsedExpiryPrefix, key, copied.ElapsedExpiryMs)
@@ -78,6 +83,10 @@ func (m *Machine) applySweep(entry *wire.IndexEntry) error {
 		}
 	}
 	return nil
+}
+
+func (m *Machine) isPurged(key []byte) bool {
+	return m.next.IsMoving(key, PhaseReleased) || m.next.IsMoving(key, PhaseDiscarding) || m.Tenants.IsDeleted(store.GetTenantID(key))
 }
 
 // isExpiryIndexed confirms the expiry that a leader, which may be damaged, has read. It is cheaper than a read
@@ -134,6 +143,7 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 	if !previous.Exists() && !next.Exists() {
 		return
 	}
+	historyUsage := m.recordChange(key, next)
 	m.getModifiedIndex(key).Store(m.next.AppliedIndex)
 	m.pendingHeads[unsafe.String(&key[0], len(key))] = head //nolint:gosec // Log entries are immutable.
 	m.keyBuffer = store.AppendHeadKey(m.keyBuffer[:0], key)
@@ -147,7 +157,7 @@ func (m *Machine) replaceHead(key []byte, previous store.HeadSummary, head []byt
 		m.writes.Add(pebble.InternalKeyKindDelete, m.keyBuffer, nil)
 	}
 	m.updateSecondaryIndexes(key, previous, next, store.IsCompactHead(record))
-	m.recordUsageChange(key, previous, next)
+	m.recordUsageChange(key, historyUsage.add(GetHeadUsage(next)).subtract(GetHeadUsage(previous)))
 	// Moves and purges change nothing that a tenant can read.
 	if m.next.Owns(key) && (next.Exists() || !m.Tenants.IsDeleted(store.GetTenantID(key))) {
 		m.next.Changes.AddChange(m.next.AppliedIndex, key, cmp.Or(next.Version, previous.Version), !next.Exists())

@@ -114,12 +114,21 @@ func (m *Machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 			return err
 		}
 	}
+	if startsImport || IsPurging(move) {
+		if err := m.removeHistory(move.Span); err != nil {
+			return err
+		}
+	}
+	if move.HasHistory && step.Phase != PhaseImporting && step.Phase != PhaseFrozen {
+		m.next.rescanIndex = m.next.AppliedIndex // The sweeps have skipped the span.
+	}
 	move.Phase = step.Phase
 	switch step.Phase {
 	case PhaseExporting:
 		if !spans.Covers(move.Span) {
 			move.Phase = PhaseCanceled
 		}
+		move.HasHistory = len(m.listHistoryTenants(move.Span)) > 0
 	case PhaseReleased:
 		spans, move.RouteChange = spans.Remove(move.Span), step.RouteChange
 		if entry.ElapsedMs != 0 {
@@ -148,6 +157,10 @@ func (m *Machine) enterPhase(entry *wire.IndexEntry, move *wire.MoveProgress) er
 	default:
 	}
 	return m.saveOwnership(spans, move)
+}
+
+func (m *Machine) cancelExport() error {
+	return m.enterPhase(&wire.IndexEntry{MoveStep: &wire.StepMoveRequest{Phase: PhaseCanceled}}, m.next.Ownership.Move.CloneVT())
 }
 
 // removeHeads finds a head only if the leader that swept span had lost it. An import would make that a live key again.
@@ -183,6 +196,9 @@ func (m *Machine) removeHeads(span *wire.Span) error {
 func (m *Machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) error {
 	chunk, elapsedMs := entry.MoveStep.Chunk, m.next.GetElapsedMs()
 	shiftMs := elapsedMs - cmp.Or(chunk.ElapsedMs, elapsedMs) // from the source's elapsed time to this group's
+	if err := m.importHistory(chunk, move); err != nil {
+		return err
+	}
 	for position, key := range chunk.Keys {
 		if !keyspan.Contains(move.Span, key) {
 			continue
@@ -192,8 +208,8 @@ func (m *Machine) importChunk(entry *wire.IndexEntry, move *wire.MoveProgress) e
 			return err
 		}
 		head := store.ShiftElapsedExpiry(chunk.Heads[position], shiftMs)
-		// The sweeper relies on every new expiry being in the future.
-		if m.next.hasExpired(key, store.ParseExpiry(head)) || m.Tenants.IsDeleted(store.GetTenantID(key)) {
+		// The sweeper relies on every new expiry being in the future, or on a rescan.
+		if !move.HasHistory && m.next.hasExpired(key, store.ParseExpiry(head)) || m.Tenants.IsDeleted(store.GetTenantID(key)) {
 			head = nil
 		}
 		m.replaceHead(key, previous, head)

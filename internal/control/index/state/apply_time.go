@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/corvane/certkv/internal/cluster/clocks"
+	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/store"
@@ -11,8 +12,11 @@ import (
 func (m *Machine) applyTime(entry *wire.IndexEntry) error {
 	previousOffsetMs := m.next.TimeMs - m.next.GetElapsedMs()
 	// While group time stays at rewind_from_ms, no head that has expired by then can be added. So none returns.
-	isRewind := entry.TimeMs != 0 && entry.TimeMs < m.next.TimeMs && entry.RewindFromMs == m.next.TimeMs
+	isRewind := entry.TimeMs != 0 && entry.TimeMs < m.next.TimeMs && entry.RewindFromMs == m.next.TimeMs && !m.next.hasMovingHistory()
 	if isRewind {
+		if m.next.HasFeatureLevel(release.FeatureLevel3) {
+			m.recordRewind(m.next.TimeMs)
+		}
 		m.next.TimeMs, m.next.rescanIndex = entry.TimeMs, m.next.AppliedIndex
 	}
 	m.next.TimeMs = max(m.next.TimeMs, entry.TimeMs)
@@ -27,8 +31,8 @@ func (m *Machine) applyTime(entry *wire.IndexEntry) error {
 	}
 	// The target compared its time with that of each chunk, and will take over the time of the release.
 	isStep := isRewind || m.next.TimeMs-m.next.GetElapsedMs() > previousOffsetMs+clocks.MaxImmediateStepMs
-	if move := m.next.Ownership.Move; isStep && IsServingExports(move) {
-		return m.enterPhase(&wire.IndexEntry{MoveStep: &wire.StepMoveRequest{Phase: PhaseCanceled}}, move.CloneVT())
+	if isStep && IsServingExports(m.next.Ownership.Move) {
+		return m.cancelExport()
 	}
 	return nil
 }
@@ -83,6 +87,9 @@ func (m *Machine) computeExpiry(entry *wire.IndexEntry, mutation *wire.Mutation)
 
 // hasExpired is the sweeper's test. The elapsed expiry of an exported key waits, because its copy would outlive it.
 func (s *Summary) hasExpired(key []byte, head store.Expiry) bool {
+	if s.hasMovingHistory() && keyspan.Contains(s.Ownership.Move.Span, key) {
+		return false
+	}
 	return store.IsExpired(head.ExpiresAtMs, s.TimeMs) ||
 		store.IsExpired(head.ElapsedExpiryMs, s.GetElapsedMs()) && !s.IsMoving(key, PhaseExporting) && !s.IsMoving(key, PhaseFrozen)
 }

@@ -74,6 +74,9 @@ func (d *entryDecoder) decodeEntry(data []byte) (decodedEntry, error) {
 	}
 	err = cmp.Or(wire.CheckKnown(entry.IndexEntry), release.CheckEntryFeatureLevel(entry.FeatureLevel),
 		wire.CheckKnownHeads(entry.MoveStep.GetChunk().GetHeads()...))
+	for _, record := range entry.MoveStep.GetChunk().GetHistoryRecords() {
+		err = cmp.Or(err, wire.CheckKnownHeads(record.ReplacedHead))
+	}
 	count := len(entry.Commands) + len(entry.Writes)
 	d.commands = slices.Grow(d.commands[:0], count)[:count]
 	for position := 0; position < count && err == nil; position++ {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
@@ -29,8 +30,25 @@ func (s *Snapshot) getExportedMove(number uint64) (*wire.MoveProgress, error) {
 	return move, nil
 }
 
-// ExportChunk continues a scan of the span's heads, then of the stored results, and then of the change
-// log. Every write since the move began is in the change log, so the chunks need not share a snapshot.
+// section is a part of an export. A cursor in it is tag, followed by a database key.
+type section struct {
+	tag []byte
+	store.Bounds
+}
+
+var changeSection = section{Bounds: store.GetPrefixBounds(store.ChangePrefix)}
+
+// clipSection returns the database keys between two cursors. An end of nil is no limit.
+func (s section) clipSection(start, end []byte) store.Bounds {
+	lower, upper := slices.MaxFunc([][]byte{slices.Concat(s.tag, s.Lower), start}, bytes.Compare), keyspan.MinEnd(slices.Concat(s.tag, s.Upper), end)
+	if bytes.Compare(lower, upper) >= 0 {
+		return store.Bounds{}
+	}
+	return store.Bounds{Lower: lower[len(s.tag):], Upper: upper[len(s.tag):]}
+}
+
+// ExportChunk continues a scan of the span's histories, heads and history records, then of the stored results, and then
+// of the change log. Every write since the move began is in the change log, so the chunks need not share a snapshot.
 func (s *Snapshot) ExportChunk(request *wire.ExportMoveRequest, nodeID uint32, clock clocks.Reading) (*wire.MoveChunk, error) {
 	move, err := s.getExportedMove(request.Number)
 	if err != nil {
@@ -40,11 +58,17 @@ func (s *Snapshot) ExportChunk(request *wire.ExportMoveRequest, nodeID uint32, c
 	chunk.TimeMs, chunk.ElapsedMs = max(clock.NowMs, s.TimeMs), clock.ElapsedMs
 	chunk.AppliedIndex, chunk.ExporterNodeId = s.AppliedIndex, nodeID
 	e := &exporter{snapshot: s, span: move.Span, chunk: chunk}
-	e.scanSection(store.GetHeadBounds(move.Span), MaxChunkHeadCount, maxInitialChunkBytes, e.addHead)
-	e.scanSection(store.GetPrefixBounds(store.ResultPrefix), MaxChunkKeyCount, maxInitialChunkBytes, e.addResults)
-	e.scanSection(store.GetPrefixBounds(store.ChangePrefix), MaxChunkKeyCount, maxChunkBytes, e.addChange)
-	if e.err != nil {
-		return nil, e.err
+	if move.HasHistory {
+		e.scanSection(getHistorySection(move.Span), MaxChunkHeadCount, maxInitialChunkBytes, e.addHistory)
+	}
+	e.scanSection(section{Bounds: store.GetHeadBounds(move.Span)}, MaxChunkHeadCount, maxInitialChunkBytes, e.addHead)
+	if move.HasHistory {
+		e.scanSection(getRecordSection(move.Span), MaxChunkHeadCount, maxInitialChunkBytes, e.addRecord)
+	}
+	e.scanSection(section{Bounds: store.GetPrefixBounds(store.ResultPrefix)}, MaxChunkKeyCount, maxInitialChunkBytes, e.addResults)
+	e.scanSection(changeSection, MaxChunkKeyCount, maxChunkBytes, e.addChange)
+	if err := cmp.Or(e.err, e.decodeErr, e.addChangedRecords()); err != nil {
+		return nil, err
 	}
 	chunk.IsFinal = chunk.IsCaughtUp && move.Phase == PhaseFrozen
 	return chunk, s.readHeads(chunk.Keys, chunk.Heads, e.changedIndexes)
@@ -57,24 +81,25 @@ type exporter struct {
 	copies   store.Arena
 	// changedIndexes are the positions in chunk.Keys whose heads must still be read.
 	changedIndexes []int
-	scannedBytes   int
-	err            error
+	// changedRecordKeys are the database keys of the history records that must still be read.
+	changedRecordKeys [][]byte
+	scannedBytes      int
+	err, decodeErr    error
 }
 
-func (e *exporter) scanSection(section store.Bounds, maxKeyCount, maxBytes int, add func(key, value []byte)) {
+func (e *exporter) scanSection(scanned section, maxKeyCount, maxBytes int, add func(key, value []byte)) {
 	if e.err != nil || !e.chunk.IsCaughtUp {
 		return
 	}
-	section.Lower = slices.MaxFunc([][]byte{section.Lower, e.chunk.NextCursor}, bytes.Compare)
-	cursor := bytes.Clone(section.Lower)
-	e.err = e.snapshot.scan(section, func(key, value []byte) bool {
-		if len(e.chunk.Keys) >= maxKeyCount || e.scannedBytes >= maxBytes {
+	cursor := bytes.Clone(slices.MaxFunc([][]byte{slices.Concat(scanned.tag, scanned.Lower), e.chunk.NextCursor}, bytes.Compare))
+	e.err = e.snapshot.scan(scanned.clipSection(cursor, nil), func(key, value []byte) bool {
+		if len(e.chunk.Keys)+len(e.chunk.HistoryRecords)+len(e.changedRecordKeys) >= maxKeyCount || e.scannedBytes >= maxBytes {
 			e.chunk.IsCaughtUp = false
 			return false
 		}
 		add(key, value)
 		e.scannedBytes += len(key) + len(value)
-		cursor = append(append(cursor[:0], key...), 0)
+		cursor = append(append(append(cursor[:0], scanned.tag...), key...), 0)
 		return true
 	})
 	e.chunk.NextCursor = cursor
@@ -94,7 +119,11 @@ func (e *exporter) addResults(_, packed []byte) {
 	}
 }
 
-func (e *exporter) addChange(_, change []byte) {
+func (e *exporter) addChange(databaseKey, change []byte) {
+	if isRecordChange(databaseKey) {
+		e.changedRecordKeys = append(e.changedRecordKeys, e.copies.Clone(databaseKey[changedRecordKeyOffset:]))
+		return
+	}
 	e.chunk.Results = append(e.chunk.Results, change[:ResultRecordSize]...)
 	e.changedIndexes = append(e.changedIndexes, len(e.chunk.Keys))
 	e.chunk.Keys, e.chunk.Heads = append(e.chunk.Keys, e.copies.Clone(change[ResultRecordSize:])), append(e.chunk.Heads, nil)

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
@@ -25,7 +26,7 @@ type KeySearch struct {
 	Limit, MaxScanCount int
 }
 
-// FindKeys reads the keys in full references. Compact ones name only a tenant, whose heads it scans.
+// FindKeys reads the keys in full references. Compact ones name only a tenant, whose heads or history records it scans.
 func (s *Snapshot) FindKeys(search KeySearch) (response *wire.FindKeysResponse, err error) {
 	response = &wire.FindKeysResponse{}
 	secret, ids, serials := s.GetFingerprintKey(), map[body.StorageID]bool{}, map[uint64]bool{}
@@ -43,7 +44,15 @@ func (s *Snapshot) FindKeys(search KeySearch) (response *wire.FindKeysResponse, 
 	if err != nil || len(serials) == 0 {
 		return response, err
 	}
-	return response, s.findKeysOfTenants(search, ids, serials, response)
+	scan := &tenantScan{Snapshot: s, KeySearch: search, ids: ids, serials: serials, response: response}
+	recordStart, hasScannedHeads := bytes.CutPrefix(search.StartKey, store.KeyAfterAll)
+	if !hasScannedHeads {
+		recordStart, err = nil, scan.scanTenants(headKind, search.StartKey)
+	}
+	if err == nil && response.NextKey == nil {
+		err = scan.scanTenants(historyKind, recordStart)
+	}
+	return response, err
 }
 
 func addFoundKey(response *wire.FindKeysResponse, key []byte, id body.StorageID, hash []byte) {
@@ -75,33 +84,55 @@ func (s *Snapshot) collectTenantSerials(fingerprint body.Fingerprint, serials ma
 	return s.Iterator.Error()
 }
 
-func (s *Snapshot) findKeysOfTenants(search KeySearch, ids map[body.StorageID]bool, serials map[uint64]bool, response *wire.FindKeysResponse) error {
-	secret, iterator, scanCount := s.GetFingerprintKey(), s.Iterator, 0
-	for _, span := range keyspan.Set(s.Ownership.Spans).Clip(&wire.Span{Start: search.StartKey}) {
-		bounds := store.GetHeadBounds(span)
+// recordKind describes the heads or the history records to a tenantScan.
+type recordKind struct {
+	isHistory bool
+	getBounds func(*wire.Span) store.Bounds
+	getSerial func(tenantID uint64) uint64
+	getKey    func(databaseKey []byte) []byte
+	// A NextKey is nextKeyPrefix, followed by a database key without its first byte.
+	nextKeyPrefix []byte
+}
+
+var (
+	headKind    = recordKind{false, store.GetHeadBounds, wire.GetTenantSerial, func(databaseKey []byte) []byte { return databaseKey[1:] }, nil}
+	historyKind = recordKind{
+		true, store.GetHistoryBounds, store.GetHistorySerial, func(databaseKey []byte) []byte { return store.ParseHistoryKey(databaseKey).Key }, store.KeyAfterAll,
+	}
+)
+
+// tenantScan finds the keys of compact references.
+type tenantScan struct {
+	*Snapshot
+	KeySearch
+	ids       map[body.StorageID]bool
+	serials   map[uint64]bool
+	response  *wire.FindKeysResponse
+	scanCount int
+}
+
+// scanTenants takes start without kind.nextKeyPrefix.
+func (s *tenantScan) scanTenants(kind recordKind, start []byte) error {
+	iterator := s.Iterator
+	for _, span := range s.Ownership.Spans {
+		bounds := kind.getBounds(span)
 		iterator.SetBounds(bounds.Lower, bounds.Upper)
-		for ok := iterator.First(); ok && len(response.Keys) < search.Limit; s.Work.CountStep() {
-			key := iterator.Key()[1:]
-			if scanCount++; scanCount > search.MaxScanCount {
-				response.NextKey = bytes.Clone(key)
+		for ok := iterator.SeekGE(slices.Concat(bounds.Lower[:1], start)); ok && len(s.response.Keys) < s.Limit; s.Work.CountStep() {
+			key := kind.getKey(iterator.Key())
+			if s.scanCount++; s.scanCount > s.MaxScanCount {
+				s.response.NextKey = slices.Concat(kind.nextKeyPrefix, iterator.Key()[1:])
 				return nil
 			}
-			if tenantID := store.GetTenantID(key); !serials[wire.GetTenantSerial(tenantID)] {
-				ok = iterator.SeekGE(store.AppendHeadKey(nil, wire.AppendIndexKey(nil, tenantID, store.KeyAfterAll)))
+			if tenantID := store.GetTenantID(key); !s.serials[kind.getSerial(tenantID)] {
+				ok = iterator.SeekGE(kind.getBounds(keyspan.ForTenant(tenantID)).Upper)
 				continue
 			}
 			record, err := iterator.ValueAndErr()
 			if err != nil {
 				return err
 			}
-			if head := s.codec.Summarize(key, record); store.IsCompactHead(record) && head.HasCompactReference() {
-				id := head.GetBodyRef().StorageID
-				if !ids[id] {
-					id = secret.ComputeFingerprint(id).GetOpaqueID()
-				}
-				if ids[id] {
-					addFoundKey(response, key, id, head.Hash)
-				}
+			if head := s.codec.Summarize(key, record); kind.isHistory && head.Exists() || store.IsCompactHead(record) && head.HasCompactReference() {
+				s.matchHead(kind, key, head)
 			}
 			ok = iterator.Next()
 		}
@@ -110,4 +141,18 @@ func (s *Snapshot) findKeysOfTenants(search KeySearch, ids map[body.StorageID]bo
 		}
 	}
 	return nil
+}
+
+func (s *tenantScan) matchHead(kind recordKind, key []byte, head store.HeadSummary) {
+	id, secret := head.GetBodyRef().StorageID, s.GetFingerprintKey()
+	if !s.ids[id] {
+		id = secret.ComputeFingerprint(id).GetOpaqueID()
+	}
+	if !s.ids[id] {
+		return
+	}
+	if kind.isHistory {
+		s.response.HistoryIndexes = append(s.response.HistoryIndexes, uint32(len(s.response.Keys)))
+	}
+	addFoundKey(s.response, key, id, head.Hash)
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // ErrKeyIsDue asks the caller to commit the time and to continue.
-var ErrKeyIsDue = errors.New("a key has expired by the median clock, but not by group time")
+var ErrKeyIsDue = errors.New("the median clock has passed a key's expiry or as_of_ms, and group time has not")
 
 // ListPage is a response in progress. Each key's ownership, expiry and head come from one state. Different keys may
 // come from different states, all of which are current at some time during the request.
@@ -63,6 +63,9 @@ func (p *ListPage) findEnd(state *Summary) (statedEnd, end []byte) {
 func (p *ListPage) addEntry(entry wire.ListEntry, timeMs int64) bool {
 	p.scanCount++
 	end, entry := store.ParseListEntry(entry)
+	if p.request.AsOfMs != 0 {
+		end = store.Expiry{} // The scan has judged it at that time.
+	}
 	switch {
 	case p.scanCount <= MaxListScanCount && store.IsExpired(end.ExpiresAtMs, timeMs):
 		return true

@@ -52,6 +52,8 @@ type Summary struct {
 	AcceptedClock    *wire.AcceptedClock // immutable, or nil
 	// rescanIndex is the last entry since Restore after which expired heads may lie below the sweeper's cursors.
 	rescanIndex uint64
+	// rewoundFromMs is the highest group time that has gone back at feature level 3.
+	rewoundFromMs int64
 	// Changes starts empty at each Restore.
 	Changes changelog.Log
 	recent  recentCommits
@@ -103,6 +105,9 @@ type Machine struct {
 	results         *resultTable
 	keyBuffer       []byte
 	valueBuffer     []byte
+	histories       map[uint64]*wire.TenantHistory // by tenant id
+	pendingRecords  map[string]pendingRecord       // the uncommitted history records, by database key
+	historyErr      error                          // of a read for a history record; it fails the entry
 
 	Tenants tenantTable
 	seed    maphash.Seed
@@ -140,6 +145,7 @@ func (m *Machine) getModifiedIndex(key []byte) *atomic.Uint64 {
 func (m *Machine) Restore(database *consensus.Store) error {
 	m.next = Summary{store: database, generation: m.next.generation + 1, Ownership: &wire.Ownership{}}
 	m.pendingHeads, m.results, m.writes = map[string][]byte{}, newResultTable(), store.SortedWrites{}
+	m.histories, m.pendingRecords, m.historyErr = map[uint64]*wire.TenantHistory{}, map[string]pendingRecord{}, nil
 	m.Tenants.reset()
 	iterator, err := database.DB.NewIter(nil)
 	if err != nil {
@@ -153,7 +159,7 @@ func (m *Machine) Restore(database *consensus.Store) error {
 		})
 	}
 	err = errors.Join(load(store.OwnershipPrefix, m.loadOwnership), load(store.JournalPrefix, m.loadJournalRecord), load(store.ResultPrefix, m.results.loadRecord),
-		load(store.AcceptedClockPrefix, m.loadAcceptedClock))
+		load(store.AcceptedClockPrefix, m.loadAcceptedClock), load(store.TenantHistoryPrefix, m.loadTenantHistory), load(store.RewindPrefix, m.loadRewindTime))
 	if err = errors.Join(err, decodeErr, store.CheckPrefixes(iterator), iterator.Close()); err != nil {
 		m.Close()
 		return fmt.Errorf("restore index state: %w", err)
@@ -232,6 +238,9 @@ func (m *Machine) Commit(commitBatch func() error) error {
 		m.pendingHeads, m.maxPendingCount = map[string][]byte{}, 0
 	}
 	clear(m.pendingHeads)
+	if len(m.pendingRecords) > 0 {
+		m.pendingRecords = map[string]pendingRecord{}
+	}
 	m.batch, m.pendingBytes.Block = nil, m.pendingBytes.Block[:0]
 	return nil
 }

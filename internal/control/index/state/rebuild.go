@@ -28,19 +28,19 @@ type recordAudit struct {
 	codec   store.HeadCodec
 	encoder store.SecondaryEncoder
 	sums    []uint64 // by the hash of the record's key
-	// missingHeadCount is the tenant table's count of heads, minus those seen.
+	// missingHeadCount is the tenant table's count of heads and history records, minus those seen.
 	missingHeadCount uint64
 }
 
 // ListCheckedKinds implements consensus.StateMachine. A wrong record of another kind affects only its own key.
 func (m *Machine) ListCheckedKinds() []byte {
-	return []byte{store.OwnershipPrefix, store.JournalPrefix, store.AcceptedClockPrefix}
+	return []byte{store.OwnershipPrefix, store.JournalPrefix, store.TenantHistoryPrefix, store.RewindPrefix, store.AcceptedClockPrefix}
 }
 
 // StartAudit implements consensus.DerivedRecords.
 func (m *Machine) StartAudit() consensus.RecordAudit {
 	audit := m.newRecordAudit(1)
-	audit.missingHeadCount = m.next.KeyCount
+	audit.missingHeadCount = m.next.KeyCount + m.Tenants.GetTotalUsage().HistoryCount
 	return audit
 }
 
@@ -48,9 +48,24 @@ func (m *Machine) newRecordAudit(bucketCount int) *recordAudit {
 	return &recordAudit{sums: make([]uint64, bucketCount), encoder: store.SecondaryEncoder{Secret: m.next.GetFingerprintKey()}}
 }
 
-// listNeededRecords yields the secondary records of the head in key's record.
-func (a *recordAudit) listNeededRecords(key, record []byte) iter.Seq2[[]byte, []byte] {
-	return a.encoder.ListRecords(key, a.codec.Summarize(key, record), store.IsCompactHead(record))
+// primaryPrefixes are the kinds of the records from which the secondary ones and the usage follow.
+var primaryPrefixes = []byte{store.HeadPrefix, store.HistoryPrefix}
+
+// listNeededRecords yields the secondary records of a primary one.
+func (a *recordAudit) listNeededRecords(databaseKey, record []byte) iter.Seq2[[]byte, []byte] {
+	if databaseKey[0] == store.HistoryPrefix {
+		id := store.ParseHistoryKey(databaseKey)
+		return a.encoder.ListHistoryRecords(id, a.codec.Summarize(id.Key, record))
+	}
+	return a.encoder.ListRecords(databaseKey[1:], a.codec.Summarize(databaseKey[1:], record), store.IsCompactHead(record))
+}
+
+func (a *recordAudit) getUsage(databaseKey, record []byte) (tenantID uint64, _ Usage) {
+	if databaseKey[0] == store.HistoryPrefix {
+		key := store.ParseHistoryKey(databaseKey).Key
+		return store.GetTenantID(key), getHistoryUsage(key, a.codec.Summarize(key, record))
+	}
+	return store.GetTenantID(databaseKey[1:]), GetHeadUsage(a.codec.Summarize(databaseKey[1:], record))
 }
 
 func (a *recordAudit) getSum(keyHash uint64) *uint64 { return &a.sums[keyHash%uint64(len(a.sums))] }
@@ -63,9 +78,9 @@ func (a *recordAudit) addToSum(key, value []byte, sign int64) {
 // AddRecord counts the journal as derived, because it holds the usage.
 func (a *recordAudit) AddRecord(key, value []byte) (isDerived bool) {
 	switch {
-	case key[0] == store.HeadPrefix:
+	case slices.Contains(primaryPrefixes, key[0]):
 		a.missingHeadCount--
-		for secondaryKey, secondaryValue := range a.listNeededRecords(key[1:], value) {
+		for secondaryKey, secondaryValue := range a.listNeededRecords(key, value) {
 			a.addToSum(secondaryKey, secondaryValue, 1)
 		}
 	case slices.Contains(store.SecondaryPrefixes, key[0]):
@@ -81,13 +96,14 @@ func (a *recordAudit) IsConsistent() bool {
 
 func (a *recordAudit) isSuspect(key []byte) bool { return *a.getSum(xxhash.Sum64(key)) != 0 }
 
-// RebuildDerived implements consensus.DerivedRecords: it computes the secondary indexes and the usage from the heads.
+// RebuildDerived implements consensus.DerivedRecords: it computes the secondary indexes and the usage from the
+// primary records.
 func (m *Machine) RebuildDerived(batch *pebble.Batch, index uint64) error {
 	audit, usages := m.newRecordAudit(rebuildBucketCount), map[uint64]Usage{}
-	err := m.scanPrefixes(append([]byte{store.HeadPrefix}, store.SecondaryPrefixes...), func(key, value []byte) error {
+	err := m.scanPrefixes(slices.Concat(primaryPrefixes, store.SecondaryPrefixes), func(key, value []byte) error {
 		if !audit.AddRecord(key, value) {
-			tenantID := store.GetTenantID(key[1:])
-			usages[tenantID] = usages[tenantID].add(GetHeadUsage(audit.codec.Summarize(key[1:], value)))
+			tenantID, usage := audit.getUsage(key, value)
+			usages[tenantID] = usages[tenantID].add(usage)
 		}
 		return nil
 	})
@@ -124,8 +140,8 @@ func (m *Machine) correctSecondaryRecords(audit *recordAudit) error {
 		_ = batch.Delete(key, nil)
 		return commitIfLarger(rebuildBatchBytes)
 	})
-	addErr := m.scanPrefixes([]byte{store.HeadPrefix}, func(headKey, record []byte) error {
-		for key, value := range audit.listNeededRecords(headKey[1:], record) {
+	addErr := m.scanPrefixes(primaryPrefixes, func(primaryKey, record []byte) error {
+		for key, value := range audit.listNeededRecords(primaryKey, record) {
 			if audit.isSuspect(key) {
 				if slices.Contains(store.KeylessPrefixes, key[0]) {
 					value = slices.Concat(value, neededMark)
@@ -151,8 +167,8 @@ func (m *Machine) correctSecondaryRecords(audit *recordAudit) error {
 }
 
 func (m *Machine) isSecondaryRecordNeeded(audit *recordAudit, databaseKey []byte) (isNeeded bool, err error) {
-	key := store.GetSecondaryIndexKey(databaseKey)
-	record, closer, err := m.next.store.DB.Get(store.AppendHeadKey(nil, key)) // No head is pending during a rebuild.
+	key := store.GetPrimaryKey(databaseKey)
+	record, closer, err := m.next.store.DB.Get(key) // No record is pending during a rebuild.
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	} else if err != nil {

@@ -28,6 +28,7 @@ func (m *Machine) editOwnership() *wire.Ownership {
 func (m *Machine) applySuspension() error {
 	ownership := m.editOwnership()
 	ownership.Recovery.IsSuspended, ownership.Recovery.SealNumber = true, 0
+	m.resetHistories()
 	return m.saveOwnership(ownership.Spans, ownership.Move)
 }
 
@@ -53,6 +54,7 @@ func (m *Machine) assignSpans(ownership *wire.Ownership, request *wire.RepairGro
 	ownership.Recovery.IsSuspended, ownership.Recovery.DiscardedSpans = false, stored.Subtract(ownership.Spans)
 	ownership.Move = &wire.MoveProgress{Number: request.Number, Phase: PhaseDiscarded}
 	m.next.rescanIndex = m.next.AppliedIndex
+	m.resetHistories() // An accepted rollback suspends no group.
 	m.deleteRange(store.GetPrefixBounds(store.ChangePrefix))
 	if routesEpoch := request.Assignment.Handover.GetRoutesEpoch(); routesEpoch != 0 {
 		// The assignment may return a span, and a lost entry or record may have done so.

@@ -62,7 +62,8 @@ func (s *Snapshot) findNextReference(id body.StorageID, key []byte, isListed boo
 // OmittedReferences is a set of the database keys of compact references.
 type OmittedReferences map[string]bool
 
-// ListUnownedReferences returns the compact references of the first maxUnownedScanCount heads that the group does not own.
+// ListUnownedReferences returns the compact references of the first maxUnownedScanCount heads and history records
+// that the group does not own.
 func (s *Snapshot) ListUnownedReferences() (unowned OmittedReferences, err error) {
 	unowned = OmittedReferences{}
 	encoder, scanCount := store.SecondaryEncoder{Secret: s.GetFingerprintKey()}, 0
@@ -73,6 +74,14 @@ func (s *Snapshot) ListUnownedReferences() (unowned OmittedReferences, err error
 				unowned[string(reference)] = true
 			}
 			s.Work.CountStep()
+			scanCount++
+			return scanCount < maxUnownedScanCount
+		}), s.scanRecords(store.GetHistoryBounds(span), func(id store.ChangeID, replaced store.HeadSummary) bool {
+			for databaseKey := range encoder.ListHistoryRecords(id, replaced) {
+				if databaseKey[0] == store.CompactReferencePrefix {
+					unowned[string(databaseKey)] = true
+				}
+			}
 			scanCount++
 			return scanCount < maxUnownedScanCount
 		}))

@@ -18,10 +18,11 @@ import (
 )
 
 var (
-	journalSpan    = salvage.GetKindSpan(store.JournalPrefix, store.JournalPrefix)
-	headSpan       = salvage.GetKindSpan(store.HeadPrefix, store.HeadPrefix)
+	journalSpan = salvage.GetKindSpan(store.JournalPrefix, store.JournalPrefix)
+	headSpan    = salvage.GetKindSpan(store.HeadPrefix, store.HeadPrefix)
+	// secondarySpans include the history records, which a salvage drops.
 	secondarySpans = keyspan.Set{
-		salvage.GetKindSpan(store.ReferencePrefix, store.ExpiryPrefix), salvage.GetKindSpan(store.HintPrefix, store.CompactReferencePrefix),
+		salvage.GetKindSpan(store.ReferencePrefix, store.ExpiryPrefix), salvage.GetKindSpan(store.HintPrefix, store.HistoryAgePrefix),
 		salvage.GetKindSpan(store.ElapsedExpiryPrefix, store.ElapsedExpiryPrefix),
 	}
 	// counterSpans have the records that every entry may read and write, such as the journal and the results.
@@ -90,13 +91,20 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 		keys = append(keys, entry.commands[index].GetFirstKey()) // It is nil in a damaged command.
 	}
 	if s.isComplete = s.isComplete && s.supplyPreviousHeads(entry.IndexEntry, keys); s.isComplete {
+		readsUnknownRecords := s.mayReadUnknownRecords(entry.IndexEntry)
 		if _, err := s.Apply(batch, logged); err != nil {
 			return err
 		}
-		updatedKeys := s.recordUpdatedSummaries(entry)
+		updatedKeys, inexactRecordKeys := s.recordUpdatedSummaries(entry), s.listInexactRecords()
 		err := s.Commit(commitBatch)
 		for _, key := range updatedKeys {
 			s.invalidateHead(key)
+		}
+		for _, databaseKey := range inexactRecordKeys {
+			s.unknown.AddKey(databaseKey)
+		}
+		if readsUnknownRecords {
+			s.InvalidateDerived()
 		}
 		if !s.hasUsage {
 			s.invalidateJournal()
@@ -202,7 +210,11 @@ func (s *Salvager) CompleteState() (losses []string, err error) {
 	if losses, err = s.removeUnknownHeads(counts); err != nil {
 		return nil, err
 	}
+	if err := s.dropHistory(); err != nil {
+		return nil, err
+	}
 	recorded := s.Tenants.GetTotalUsage()
+	recorded.HistoryCount, recorded.HistoryBytes = 0, 0
 	batch := s.next.store.DB.NewBatch()
 	defer batch.Close()
 	if s.unknown.Contains([]byte{store.OwnershipPrefix}) {

@@ -46,8 +46,9 @@ func (s *Salvager) countRecordedKeys() (keyCounts, error) {
 	}
 	return counts, s.scanPrefixes([]byte{store.ReferencePrefix, store.CompactReferencePrefix}, func(databaseKey, _ []byte) error {
 		if databaseKey[0] == store.CompactReferencePrefix {
-			_, serial := store.ParseCompactReferenceKey(databaseKey)
-			counts.getSerial(serial).recordedCount++
+			if _, serial := store.ParseCompactReferenceKey(databaseKey); !store.IsHistorySerial(serial) {
+				counts.getSerial(serial).recordedCount++
+			}
 		} else if key := store.GetSecondaryIndexKey(databaseKey); len(key) >= wire.TenantIDSize {
 			counts.getTenant(store.GetTenantID(key)).recordedCount++
 		}

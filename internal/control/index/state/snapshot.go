@@ -100,6 +100,15 @@ func (s *Snapshot) scanHeads(keys store.Bounds, visit func(databaseKey, head []b
 	})
 }
 
+// scanRecords is scan for the bounds of history records. It counts a step of s.Work for each.
+func (s *Snapshot) scanRecords(keys store.Bounds, visit func(id store.ChangeID, replaced store.HeadSummary) bool) error {
+	return s.scan(keys, func(databaseKey, record []byte) bool {
+		s.Work.CountStep()
+		id := store.ParseHistoryKey(databaseKey)
+		return visit(id, s.codec.Summarize(id.Key, record))
+	})
+}
+
 // ReadHeads sets heads[index] to the stored head of keys[index] for each of indexes, which it reorders.
 func (s *Snapshot) readHeads(keys, heads [][]byte, indexes []int) error {
 	slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })

@@ -26,8 +26,9 @@ type SweepCursors struct {
 	expiry, elapsedExpiry []byte
 	appliedIndex          uint64
 	pass, priorityPass    sweepPass
-	purge                 []byte
-	// purgeSpan is the tenant's or the move's span to which purge belongs.
+	history               historyCursors
+	purge, purgedRecord   []byte
+	// purgeSpan is the tenant's or the move's span to which purge and purgedRecord belong.
 	purgeSpan       *wire.Span
 	purgeMoveNumber uint64
 }
@@ -46,10 +47,12 @@ func (s *Snapshot) HasUndecidedKey(clock clocks.Reading) (bool, error) {
 // SweepBatch collects the keys of one sweep, and the cursors that are valid once it has been applied.
 type SweepBatch struct {
 	Keys                          [][]byte
+	Records                       []*wire.HistoryRecord
+	OverQuotaTenantIDs            []uint64
 	copies                        store.Arena
 	Cursors                       SweepCursors
 	HasMoreExpired, HasMorePurged bool
-	// PurgedMove is a move whose span has no heads left.
+	// PurgedMove is a move whose span has no heads or history records left.
 	PurgedMove *wire.MoveProgress
 	// RewindFromMs is a group time that is ahead of the clocks, and by which no stored head has expired.
 	RewindFromMs int64
@@ -77,11 +80,11 @@ func (b *SweepBatch) addKeys(s *Snapshot, keys store.Bounds, cursor []byte, keyO
 func (b *SweepBatch) AddExpiredKeys(s *Snapshot, clock clocks.Reading) error {
 	cursors := &b.Cursors
 	if cursors.appliedIndex < max(s.rescanIndex, s.restoredIndex) {
-		cursors.expiry, cursors.elapsedExpiry, cursors.pass = nil, nil, sweepPass{}
+		cursors.expiry, cursors.elapsedExpiry, cursors.pass, cursors.history = nil, nil, sweepPass{}, historyCursors{}
 	}
 	cursors.appliedIndex = s.AppliedIndex
 	hasSkipped, err := b.continuePass(s, max(clock.NowMs, s.TimeMs))
-	if !hasSkipped && len(b.Keys) == 0 && s.TimeMs > clock.NowMs+clocks.MaxSkewMs {
+	if !hasSkipped && len(b.Keys) == 0 && s.TimeMs > clock.NowMs+clocks.MaxSkewMs && !s.hasMovingHistory() {
 		b.RewindFromMs = s.TimeMs
 	}
 	if err == nil && !b.HasMoreExpired {
@@ -104,7 +107,7 @@ func getExpiryEnd(prefix byte, timeMs int64) []byte {
 	return store.AppendExpiryKey(nil, prefix, max(0, timeMs+1), nil)
 }
 
-// AddPurgedKeys takes keys of a span that was moved away, or else of a deleted tenant.
+// AddPurgedKeys takes keys, and then history records, of a span that was moved away, or else of a deleted tenant.
 func (b *SweepBatch) AddPurgedKeys(s *Snapshot, tenants *tenantTable) (err error) {
 	move := s.Ownership.Move
 	span := move.GetSpan()
@@ -116,15 +119,16 @@ func (b *SweepBatch) AddPurgedKeys(s *Snapshot, tenants *tenantTable) (err error
 		move, span = nil, keyspan.ForTenant(tenantID)
 	}
 	if !span.EqualVT(b.Cursors.purgeSpan) || move.GetNumber() != b.Cursors.purgeMoveNumber {
-		b.Cursors.purge, b.Cursors.purgeSpan, b.Cursors.purgeMoveNumber = nil, span, move.GetNumber()
+		b.Cursors.purge, b.Cursors.purgedRecord, b.Cursors.purgeSpan, b.Cursors.purgeMoveNumber = nil, nil, span, move.GetNumber()
 	}
 	previousCount := len(b.Keys)
 	b.Cursors.purge, err = b.addKeys(s, store.GetHeadBounds(span), b.Cursors.purge, 1, maxPurgeKeyCount)
-	if len(b.Keys) > previousCount {
-		b.HasMorePurged = true
-	} else {
+	if b.HasMorePurged = len(b.Keys) > previousCount; !b.HasMorePurged && err == nil {
+		b.HasMorePurged, err = b.addPurgedRecords(s, span)
+	}
+	if !b.HasMorePurged {
 		// The tenant table can be ahead of the snapshot, so a tenant that remains is scanned again.
-		b.PurgedMove, b.Cursors.purge = move, nil
+		b.PurgedMove, b.Cursors.purge, b.Cursors.purgedRecord = move, nil, nil
 	}
 	return err
 }

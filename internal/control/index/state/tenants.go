@@ -23,12 +23,15 @@ const (
 	rowKindDeleted    = 1 // the same, and the tenant has a tombstone
 	rowKindTombstones = 2 // start and end of an interval of serial numbers, and 0
 	rowKindAttributes = 3 // tenant id, attribute bytes and 0; it completes the preceding row
+	rowKindHistory    = 4 // tenant id, history count, history bytes; likewise
 )
 
 type tenantRow struct {
 	Usage
 	isDeleted bool
 }
+
+func (r tenantRow) isEmpty() bool { return r.KeyCount == 0 && r.HistoryCount == 0 }
 
 // tenantTable has each tenant's usage and tombstone. It lives in memory, and is saved in the journal
 // records. Only the state machine writes it, and so reads it without the mutex. Other readers may see
@@ -39,17 +42,17 @@ type tenantTable struct {
 
 	mutex      sync.Mutex
 	Tombstones tombstoneSet
-	Rows       map[uint64]tenantRow // of the tenants that have heads
+	Rows       map[uint64]tenantRow // of the tenants that have heads or history records
 	total      Usage
-	// purging has the deleted tenants that still have heads.
-	purging map[uint64]struct{}
+	// purging has the deleted tenants that have a row, and withRecords the tenants that have history records.
+	purging, withRecords map[uint64]struct{}
 }
 
 func (t *tenantTable) reset() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.Rows, t.purging, t.total = map[uint64]tenantRow{}, map[uint64]struct{}{}, Usage{}
-	t.changedRows, t.journalRowCount, t.Tombstones = nil, 0, tombstoneSet{}
+	t.changedRows, t.journalRowCount, t.Tombstones, t.withRecords = nil, 0, tombstoneSet{}, map[uint64]struct{}{}
 }
 
 func (t *tenantTable) IsDeleted(tenantID uint64) bool { return t.Tombstones.containsTenant(tenantID) }
@@ -80,12 +83,17 @@ func (t *tenantTable) replaceRow(tenantID uint64, previous, row tenantRow) {
 		t.Tombstones.addTenant(tenantID)
 	}
 	t.total = t.total.add(row.subtract(previous.Usage))
-	if row.KeyCount == 0 {
+	if row.HistoryCount > 0 && previous.HistoryCount == 0 {
+		t.withRecords[tenantID] = struct{}{}
+	} else if row.HistoryCount == 0 && previous.HistoryCount > 0 {
+		delete(t.withRecords, tenantID)
+	}
+	if row.isEmpty() {
 		delete(t.Rows, tenantID)
 	} else {
 		t.Rows[tenantID] = row
 	}
-	if row.isDeleted && row.KeyCount > 0 {
+	if row.isDeleted && !row.isEmpty() {
 		t.purging[tenantID] = struct{}{}
 	} else if row.isDeleted {
 		delete(t.purging, tenantID)
@@ -113,7 +121,7 @@ func (t *tenantTable) replaceUsages(usages map[uint64]Usage) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.Rows, t.purging, t.total, t.journalRowCount = counted.Rows, counted.purging, counted.total, 1<<40
+	t.Rows, t.purging, t.withRecords, t.total, t.journalRowCount = counted.Rows, counted.purging, counted.withRecords, counted.total, 1<<40
 }
 
 func (t *tenantTable) markDeleted(tenantIDs []uint64) {
@@ -151,10 +159,13 @@ func appendTenantRow(destination []byte, tenantID uint64, row tenantRow) []byte 
 		kind = rowKindDeleted
 	}
 	destination = appendRow(destination, tenantID, row.KeyCount, row.ValueBytes, kind)
-	if row.AttributeBytes == 0 {
-		return destination
+	if row.AttributeBytes != 0 {
+		destination = appendRow(destination, tenantID, row.AttributeBytes, 0, rowKindAttributes)
 	}
-	return appendRow(destination, tenantID, row.AttributeBytes, 0, rowKindAttributes)
+	if row.HistoryCount != 0 {
+		destination = appendRow(destination, tenantID, row.HistoryCount, row.HistoryBytes, rowKindHistory)
+	}
+	return destination
 }
 
 // appendJournalRows appends the rows that the current entry changed, or all rows for a checkpoint.
@@ -179,13 +190,17 @@ func (t *tenantTable) appendJournalRows(destination []byte) (record []byte, isCh
 
 func (t *tenantTable) loadRows(packed []byte) error {
 	t.journalRowCount += 1 + len(packed)/tenantRowSize
+	isDeleted := false // of the last usage row, which the table lacks if it has no keys
 	for encoded := range slices.Chunk(packed, tenantRowSize) {
 		first, second, third := binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:]), binary.LittleEndian.Uint64(encoded[16:])
 		switch kind := encoded[24]; kind {
 		case rowKindTombstones:
 			t.addTombstones(first, second)
 		case rowKindUsage, rowKindDeleted:
-			t.replaceRow(first, t.Rows[first], tenantRow{Usage{second, third, 0}, kind == rowKindDeleted})
+			isDeleted = kind == rowKindDeleted
+			t.replaceRow(first, t.Rows[first], tenantRow{Usage{KeyCount: second, ValueBytes: third}, isDeleted})
+		case rowKindHistory:
+			t.replaceRow(first, t.Rows[first], tenantRow{t.Rows[first].add(Usage{HistoryCount: second, HistoryBytes: third}), isDeleted})
 		case rowKindAttributes:
 			row := t.Rows[first]
 			row.AttributeBytes = second
@@ -209,7 +224,13 @@ func (t *tenantTable) GetTotalUsage() Usage {
 	return t.total
 }
 
-// findPurging returns the lowest deleted tenant that still has heads.
+func (t *tenantTable) listTenantsWithRecords() []uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Sorted(maps.Keys(t.withRecords))
+}
+
+// findPurging returns the lowest deleted tenant that still has a row.
 func (t *tenantTable) findPurging() (tenantID uint64, ok bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

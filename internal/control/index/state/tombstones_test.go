@@ -50,7 +50,7 @@ func TestTombstonesOfFormatVersion1AreRead(t *testing.T) {
 	require.NoError(t, tenants.loadRows(rows))
 	require.Equal(t, []uint64{2, 5, 7, 8, 9, 10}, tenants.Tombstones.Boundaries)
 	require.Equal(t, map[uint64]struct{}{0x1234560000000009: {}}, tenants.purging)
-	require.Equal(t, Usage{4, 310, 0}, tenants.GetTotalUsage())
+	require.Equal(t, Usage{KeyCount: 4, ValueBytes: 310}, tenants.GetTotalUsage())
 	tenants.mergeTombstones(handover.TombstoneRuns)
 	require.Equal(t, []uint64{1, 5, 7, 8, 9, 310}, tenants.Tombstones.Boundaries)
 }

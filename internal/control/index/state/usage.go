@@ -11,15 +11,21 @@ import (
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
-// Usage counts heads, including expired ones. Its arithmetic wraps, so it can hold a negative difference.
-type Usage struct{ KeyCount, ValueBytes, AttributeBytes uint64 }
+// Usage counts heads, including expired ones, and history records. Its arithmetic wraps, so it can hold a negative difference.
+type Usage struct{ KeyCount, ValueBytes, AttributeBytes, HistoryCount, HistoryBytes uint64 }
 
 func (u Usage) add(other Usage) Usage {
-	return Usage{u.KeyCount + other.KeyCount, u.ValueBytes + other.ValueBytes, u.AttributeBytes + other.AttributeBytes}
+	return Usage{
+		u.KeyCount + other.KeyCount, u.ValueBytes + other.ValueBytes, u.AttributeBytes + other.AttributeBytes,
+		u.HistoryCount + other.HistoryCount, u.HistoryBytes + other.HistoryBytes,
+	}
 }
 
 func (u Usage) subtract(other Usage) Usage {
-	return Usage{u.KeyCount - other.KeyCount, u.ValueBytes - other.ValueBytes, u.AttributeBytes - other.AttributeBytes}
+	return Usage{
+		u.KeyCount - other.KeyCount, u.ValueBytes - other.ValueBytes, u.AttributeBytes - other.AttributeBytes,
+		u.HistoryCount - other.HistoryCount, u.HistoryBytes - other.HistoryBytes,
+	}
 }
 
 // GetHeadUsage returns what head counts toward its tenant's usage.
@@ -27,7 +33,7 @@ func GetHeadUsage(head store.HeadSummary) Usage {
 	if !head.Exists() {
 		return Usage{}
 	}
-	return Usage{1, uint64(head.Size), uint64(head.AttributeBytes)}
+	return Usage{KeyCount: 1, ValueBytes: uint64(head.Size), AttributeBytes: uint64(head.AttributeBytes)}
 }
 
 // boundaryUsage belongs to the tenant at one boundary of a move's span. Only these two tenants can have
@@ -60,8 +66,7 @@ func hasUnownedHeads(move *wire.MoveProgress) bool {
 	return !IsSettled(move) && !IsServingExports(move)
 }
 
-func (m *Machine) recordUsageChange(key []byte, previous, next store.HeadSummary) {
-	change := GetHeadUsage(next).subtract(GetHeadUsage(previous))
+func (m *Machine) recordUsageChange(key []byte, change Usage) {
 	m.Tenants.addUsage(store.GetTenantID(key), change)
 	if move := m.next.Ownership.Move; hasUnownedHeads(move) && keyspan.Contains(move.Span, key) {
 		if index := findBoundary(move.Span, key); index >= 0 {
@@ -92,6 +97,9 @@ func (m *Machine) MeasureUsage(read *Snapshot, tenantIDs []uint64, canScan bool)
 		}
 		response.KeyCounts, response.ValueBytes = append(response.KeyCounts, owned.KeyCount), append(response.ValueBytes, owned.ValueBytes)
 		response.AttributeBytes = append(response.AttributeBytes, owned.AttributeBytes)
+		if owned.HistoryCount > 0 {
+			response.HistoryUsages = append(response.HistoryUsages, &wire.HistoryUsage{TenantId: tenantID, ChargedBytes: owned.HistoryBytes})
+		}
 	}
 	// The tenant table is newer than read. It agrees with read's spans unless an import or a purge has begun since.
 	// A leader publishes the start of either before its first change, but a follower can apply both in one batch.
@@ -142,5 +150,8 @@ func (s *Snapshot) scanUsage(span *wire.Span) (total Usage, err error) {
 		s.Work.CountStep()
 		return true
 	})
-	return total, err
+	return total, errors.Join(err, s.scanRecords(store.GetHistoryBounds(span), func(id store.ChangeID, replaced store.HeadSummary) bool {
+		total = total.add(getHistoryUsage(id.Key, replaced))
+		return true
+	}))
 }

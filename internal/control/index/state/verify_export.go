@@ -33,11 +33,15 @@ func (m *Machine) VerifyChunk(read *Snapshot, number uint64, chunk *wire.MoveChu
 	if err := read.readHeads(keys, heads, indexes); err != nil {
 		return err
 	}
-	changedKeys := map[string]bool{}
+	changedKeys, laterRecordKeys := map[string]bool{}, map[string]bool{}
 	laterChanges := store.GetPrefixBounds(store.ChangePrefix)
 	laterChanges.Lower = store.AppendNumberedKey(nil, store.ChangePrefix, chunk.AppliedIndex+1, 0)
-	if err := read.scan(laterChanges, func(_, change []byte) bool {
-		changedKeys[string(change[ResultRecordSize:])] = true
+	if err := read.scan(laterChanges, func(databaseKey, change []byte) bool {
+		if isRecordChange(databaseKey) {
+			laterRecordKeys[string(databaseKey[changedRecordKeyOffset:])] = true
+		} else {
+			changedKeys[string(change[ResultRecordSize:])] = true
+		}
 		return true
 	}); err != nil {
 		return err
@@ -51,25 +55,32 @@ func (m *Machine) VerifyChunk(read *Snapshot, number uint64, chunk *wire.MoveChu
 				chunk.ExporterNodeId, store.ParseHeadSummary(head).Version, key, store.ParseHeadSummary(heads[index]).Version)
 		}
 	}
+	if move.HasHistory {
+		return m.verifyHistory(read, move.Span, chunk, laterRecordKeys)
+	}
 	return nil
 }
 
 // visitCoveredKeys visits the keys of the heads and change records that lie between the chunk's cursors.
 func (s *Snapshot) visitCoveredKeys(span *wire.Span, chunk *wire.MoveChunk, visit func(key []byte)) error {
+	return errors.Join(
+		s.scanCovered(section{Bounds: store.GetHeadBounds(span)}, chunk, func(databaseKey, _ []byte) { visit(databaseKey[1:]) }),
+		s.scanCovered(changeSection, chunk, func(databaseKey, change []byte) {
+			if !isRecordChange(databaseKey) {
+				visit(change[ResultRecordSize:])
+			}
+		}),
+	)
+}
+
+// scanCovered visits the records of a section that lie between the chunk's cursors.
+func (s *Snapshot) scanCovered(scanned section, chunk *wire.MoveChunk, visit func(databaseKey, value []byte)) error {
 	end := chunk.NextCursor
 	if chunk.IsCaughtUp {
 		end = store.AppendNumberedKey(nil, store.ChangePrefix, chunk.AppliedIndex+1, 0)
 	}
-	scanCovered := func(section store.Bounds, getKey func(key, value []byte) []byte) error {
-		section.Lower = slices.MaxFunc([][]byte{section.Lower, chunk.Cursor}, bytes.Compare)
-		section.Upper = slices.MinFunc([][]byte{section.Upper, end}, bytes.Compare)
-		return s.scan(section, func(key, value []byte) bool {
-			visit(getKey(key, value))
-			return true
-		})
-	}
-	return errors.Join(
-		scanCovered(store.GetHeadBounds(span), func(key, _ []byte) []byte { return key[1:] }),
-		scanCovered(store.GetPrefixBounds(store.ChangePrefix), func(_, change []byte) []byte { return change[ResultRecordSize:] }),
-	)
+	return s.scan(scanned.clipSection(chunk.Cursor, end), func(databaseKey, value []byte) bool {
+		visit(databaseKey, value)
+		return true
+	})
 }

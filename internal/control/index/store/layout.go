@@ -20,6 +20,10 @@ const (
 	ChangePrefix                           // log index, position: packed result and index key
 	HintPrefix                             // fingerprint of tenant and hash, chosen prefix, sum of the index key: nothing
 	CompactReferencePrefix                 // fingerprint of the storage id, tenant serial, sum of the index key: body size, expiry
+	HistoryPrefix                          // escaped index key, time_ms, version: a record of HeadCodec, or nothing
+	HistoryAgePrefix                       // tenant id, time_ms, version, the tenant's key: charged bytes
+	TenantHistoryPrefix                    // tenant id: wire.TenantHistory
+	RewindPrefix                           // the highest group time that has gone back
 
 	AcceptedClockPrefix byte = 20 // wire.AcceptedClock
 	ElapsedExpiryPrefix byte = 21 // elapsed_expiry_ms, index key: nothing
@@ -27,7 +31,7 @@ const (
 
 var knownPrefixes = []byte{
 	OwnershipPrefix, JournalPrefix, HeadPrefix, ReferencePrefix, ExpiryPrefix, ResultPrefix, ChangePrefix,
-	HintPrefix, CompactReferencePrefix, AcceptedClockPrefix, ElapsedExpiryPrefix,
+	HintPrefix, CompactReferencePrefix, HistoryPrefix, HistoryAgePrefix, TenantHistoryPrefix, RewindPrefix, AcceptedClockPrefix, ElapsedExpiryPrefix,
 }
 
 // The sizes of index keys, and their offsets in database keys.

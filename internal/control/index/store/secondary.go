@@ -7,20 +7,29 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 )
 
-// SecondaryPrefixes are the kinds of the records that follow from a head, and KeylessPrefixes those that do not name its key.
+// SecondaryPrefixes are the kinds of the records that follow from a head or a history record, and KeylessPrefixes those
+// that do not name its key.
 var (
-	SecondaryPrefixes = []byte{ReferencePrefix, ExpiryPrefix, HintPrefix, CompactReferencePrefix, ElapsedExpiryPrefix}
+	SecondaryPrefixes = []byte{ReferencePrefix, ExpiryPrefix, HintPrefix, CompactReferencePrefix, HistoryAgePrefix, ElapsedExpiryPrefix}
 	KeylessPrefixes   = []byte{HintPrefix, CompactReferencePrefix}
 )
 
 // GetSecondaryIndexKey returns the index key at the end of a secondary record's key, which is empty if that is too short.
-// The record must not be keyless.
+// The record must be a full reference or an expiry.
 func GetSecondaryIndexKey(databaseKey []byte) []byte {
 	offset := ExpiryKeyOffset
 	if databaseKey[0] == ReferencePrefix {
 		offset = ReferenceKeyOffset
 	}
 	return databaseKey[min(offset, len(databaseKey)):]
+}
+
+// GetPrimaryKey returns the database key of the record from which a secondary one follows. That must not be keyless.
+func GetPrimaryKey(databaseKey []byte) []byte {
+	if databaseKey[0] == HistoryAgePrefix {
+		return AppendHistoryKey(nil, ParseAgeKey(databaseKey))
+	}
+	return AppendHeadKey(nil, GetSecondaryIndexKey(databaseKey))
 }
 
 // SecondaryEncoder reuses one buffer for the secondary records of many heads. Each record is valid until the next one.
