@@ -1446,6 +1446,7 @@ components:
         quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
         is_over_quota: {type: boolean}
         has_atomic_writes: {type: boolean}
+        history: {$ref: "#/components/schemas/Duration", description: How long replaced and deleted values are kept.}
         allowed_origins: {type: array, items: {type: string}, description: "The origins whose pages may call the tenant's routes, or *."}
         usage: {$ref: "#/components/schemas/Usage"}
         retention_remaining: {$ref: "#/components/schemas/Duration"}
@@ -1455,6 +1456,7 @@ components:
       properties:
         key_count: {type: integer, format: int64}
         value_bytes: {type: integer, format: int64}
+        history_bytes: {type: integer, format: int64, description: "The keys, values and metadata in the history, if there are any."}
     RequestCounts:
       type: object
       required: [read_count, write_count, list_count, received_bytes, sent_bytes]
@@ -1491,6 +1493,9 @@ components:
         requests_per_second: {type: integer, format: int64, description: "0 means unlimited."}
         is_rate_limit_cluster_wide: {type: boolean, description: "requests_per_second applies to all gateways together, not to each."}
         quota_bytes: {type: integer, format: int64, description: "0 means unlimited."}
+        history:
+          $ref: "#/components/schemas/Duration"
+          description: Keeps replaced and deleted values this long, in whole seconds and for up to 366 days. 0s discards them.
         has_atomic_writes:
           type: boolean
           description: Keeps the tenant in one index group. A move of the tenant without a group_id waits until one group owns it.

@@ -220,6 +220,8 @@ type Tenant struct {
 	HasAtomicWrites bool `json:"has_atomic_writes"`
 	// AllowedOrigins are the origins whose pages may call the tenant's routes, or "*".
 	AllowedOrigins []string `json:"allowed_origins,omitempty"`
+	// History is how long replaced and deleted values are kept.
+	History Duration `json:"history,omitempty"`
 	// Usage is set only by GET /tenants/{name}, and only if every index group answered.
 	Usage *Usage `json:"usage,omitempty"`
 	// RetentionRemaining is the time until a deleted tenant's data is purged.
@@ -230,6 +232,8 @@ type Tenant struct {
 type Usage struct {
 	KeyCount   uint64 `json:"key_count"`
 	ValueBytes uint64 `json:"value_bytes"`
+	// HistoryBytes is the size of the keys, values and metadata in the history.
+	HistoryBytes uint64 `json:"history_bytes,omitempty"`
 }
 
 // TenantList answers GET /tenants: the active and deleted tenants, ordered by name.
@@ -239,11 +243,12 @@ type TenantList struct {
 
 // UpdateTenantRequest is the body of PATCH /tenants/{name}. Nil fields stay unchanged.
 type UpdateTenantRequest struct {
-	Title                  *string `json:"title,omitempty"`
-	RequestsPerSecond      *uint32 `json:"requests_per_second,omitempty"`
-	IsRateLimitClusterWide *bool   `json:"is_rate_limit_cluster_wide,omitempty"`
-	HasAtomicWrites        *bool   `json:"has_atomic_writes,omitempty"`
-	QuotaBytes             *uint64 `json:"quota_bytes,omitempty"`
+	Title                  *string   `json:"title,omitempty"`
+	RequestsPerSecond      *uint32   `json:"requests_per_second,omitempty"`
+	IsRateLimitClusterWide *bool     `json:"is_rate_limit_cluster_wide,omitempty"`
+	HasAtomicWrites        *bool     `json:"has_atomic_writes,omitempty"`
+	History                *Duration `json:"history,omitempty"` // 0 discards the history
+	QuotaBytes             *uint64   `json:"quota_bytes,omitempty"`
 	// AllowedOrigins replaces the list. An empty one disables CORS.
 	AllowedOrigins *[]string `json:"allowed_origins,omitempty"`
 }

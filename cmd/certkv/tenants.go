@@ -36,6 +36,7 @@ func newTenantSetCommand() *cobra.Command {
 	var requestsPerSecond uint32
 	var isClusterWide, hasAtomicWrites bool
 	var quota byteSize
+	var history period
 	var title string
 	var origins []string
 	command := newAdminCommand("set NAME", "Change a tenant's limits or title", expectArguments(1, 1), func(call *adminCall) error {
@@ -44,6 +45,7 @@ func newTenantSetCommand() *cobra.Command {
 			IsRateLimitClusterWide: selectIfChanged(call.command, "cluster-wide", isClusterWide),
 			QuotaBytes:             selectIfChanged(call.command, "quota", uint64(quota)),
 			Title:                  selectIfChanged(call.command, "title", title),
+			History:                selectIfChanged(call.command, "history", admin.Duration(history)),
 			HasAtomicWrites:        selectIfChanged(call.command, "atomic-writes", hasAtomicWrites),
 			AllowedOrigins:         selectIfChanged(call.command, "allowed-origins", origins),
 		}))
@@ -54,7 +56,8 @@ func newTenantSetCommand() *cobra.Command {
 	command.Flags().StringVar(&title, "title", "", "title of its Workers KV namespace")
 	command.Flags().StringSliceVar(&origins, "allowed-origins", nil, "origins whose pages may call the API, such as https://app.example.com, or *; empty disables CORS")
 	command.Flags().BoolVar(&hasAtomicWrites, "atomic-writes", false, "permit atomic writes of several keys, and wait until one index group owns the tenant")
-	command.MarkFlagsOneRequired("allowed-origins", "atomic-writes", "rate-limit", "cluster-wide", "quota", "title")
+	command.Flags().Var(&history, "history", "keep replaced and deleted values this long, such as 24h or 7d; 0 discards them")
+	command.MarkFlagsOneRequired("allowed-origins", "atomic-writes", "history", "rate-limit", "cluster-wide", "quota", "title")
 	return command
 }
 

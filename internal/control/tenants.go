@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/broadcast"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 	"github.com/corvane/certkv/internal/platform/pace"
@@ -14,6 +15,8 @@ const (
 	tenantCheckInterval = time.Second
 	// Each tenant with a quota lengthens the interval, which bounds the cost: 40,000 are measured every 5 s.
 	quotaIntervalPerTenant = 100 * time.Microsecond
+	// While no tenant has a history, the groups are asked this often whether they still keep one.
+	idleHistoryInterval = time.Minute
 )
 
 // enforceQuotas keeps Tenant.IsOverQuota in line with the usage that the index groups report.
@@ -23,7 +26,7 @@ func (l *leader) enforceQuotas(ctx context.Context) {
 		tenants := l.GetState().Tenants
 		tenantIDs = tenantIDs[:0]
 		for _, tenant := range tenants.ListMonitored() {
-			if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE {
+			if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE && tenant.QuotaBytes > 0 {
 				tenantIDs = append(tenantIDs, tenant.Id)
 			}
 		}
@@ -39,6 +42,31 @@ func (l *leader) enforceQuotas(ctx context.Context) {
 		}
 		if err := l.proposer.propose(ctx, 0, commands...); err != nil {
 			l.node.Logger.Debug("cannot update quota flags", "error", err)
+		}
+	}
+}
+
+// maintainHistories repeats the tenants' settings to the index groups. That starts a history again after a reset, prunes it
+// to the quota, and ends the one of a purged tenant.
+func (l *leader) maintainHistories(ctx context.Context) {
+	var tenantIDs []uint64
+	var idleUntil time.Time
+	for pace.Sleep(ctx, tenantCheckInterval+time.Duration(len(tenantIDs))*quotaIntervalPerTenant) {
+		state := l.GetState()
+		tenantIDs = tenantIDs[:0]
+		for _, tenant := range state.Tenants.ListMonitored() {
+			if tenant.HistorySeconds > 0 {
+				tenantIDs, idleUntil = append(tenantIDs, tenant.Id), time.Time{}
+			}
+		}
+		if time.Now().Before(idleUntil) || !state.Map.HasFeatureLevel(release.FeatureLevel3) || l.MayBeRestored() {
+			continue
+		}
+		hasUnlisted, err := broadcast.SetAllHistories(ctx, l.node.Router, state.Tenants.Tenants, tenantIDs, broadcastTimeout)
+		if err != nil {
+			l.node.Logger.Debug("cannot send the history settings", "error", err)
+		} else if len(tenantIDs) == 0 && !hasUnlisted {
+			idleUntil = time.Now().Add(idleHistoryInterval)
 		}
 	}
 }

@@ -45,6 +45,12 @@ func AddTenant(table *Table, tenant *admin.Tenant) {
 	}
 	table.AddRow("quota", formatQuota(tenant.QuotaBytes))
 	table.AddRow("rate limit", describeRateLimit(tenant))
+	if tenant.History != 0 {
+		table.AddRow("history", tenant.History)
+	}
+	if tenant.Usage != nil && tenant.Usage.HistoryBytes > 0 {
+		table.AddRow("history size", humanize.IBytes(tenant.Usage.HistoryBytes))
+	}
 	if tenant.HasAtomicWrites {
 		table.AddRow("atomic writes", "enabled")
 	}

@@ -18,6 +18,9 @@ type Usage struct {
 	KeyCount, ValueBytes uint64
 	// ChargedBytes counts against the quota: the values, keys, content types and metadata.
 	ChargedBytes uint64
+	// HistoryBytes is charged likewise, but causes pruning in place of refusals.
+	HistoryBytes       uint64
+	IsHistoryBeingRead bool
 	// IsComplete is false if no group reported some range of the tenant. The counts are then lower bounds.
 	IsComplete bool
 }
@@ -26,6 +29,7 @@ type Usage struct {
 type spanUsage struct {
 	spans                                keyspan.Set
 	keyCount, valueBytes, attributeBytes uint64
+	history                              *wire.HistoryUsage
 }
 
 // MeasureUsage asks the groups that own keys of tenantIDs, until each tenant's usage is complete or timeout has passed.
@@ -68,10 +72,14 @@ func collectReports(ctx context.Context, router *routing.Router, tenantIDs []uin
 			len(response.GetAttributeBytes()) != len(asked) {
 			continue
 		}
+		histories := map[uint64]*wire.HistoryUsage{}
+		for _, history := range response.HistoryUsages {
+			histories[history.TenantId] = history
+		}
 		for position, tenantID := range asked {
 			spans := keyspan.Set(response.OwnedSpans).Clip(keyspan.ForTenant(tenantID))
 			reports[tenantID] = append(reports[tenantID], spanUsage{
-				spans, response.KeyCounts[position], response.ValueBytes[position], response.AttributeBytes[position],
+				spans, response.KeyCounts[position], response.ValueBytes[position], response.AttributeBytes[position], histories[tenantID],
 			})
 		}
 	}
@@ -85,6 +93,8 @@ func sumReports(tenantSpan *wire.Span, reports []spanUsage) Usage {
 	for _, report := range reports {
 		sum.KeyCount, sum.ValueBytes = sum.KeyCount+report.keyCount, sum.ValueBytes+report.valueBytes
 		sum.ChargedBytes += report.valueBytes + report.attributeBytes
+		sum.HistoryBytes += report.history.GetChargedBytes()
+		sum.IsHistoryBeingRead = sum.IsHistoryBeingRead || report.history.GetIsBeingRead()
 		spans = append(spans, report.spans...)
 	}
 	slices.SortFunc(spans, func(a, b *wire.Span) int { return bytes.Compare(a.Start, b.Start) })

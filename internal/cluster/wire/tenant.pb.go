@@ -176,6 +176,8 @@ type Tenant struct {
 	// The title of its Workers KV namespace. Empty stands for the name.
 	Title           string `protobuf:"bytes,13,opt,name=title,proto3" json:"title,omitempty"`
 	ModifiedVersion uint64 `protobuf:"varint,15,opt,name=modified_version,json=modifiedVersion,proto3" json:"modified_version,omitempty"`
+	// How long the index groups keep its replaced heads; 0 for no history. From feature level 3 on.
+	HistorySeconds uint32 `protobuf:"varint,17,opt,name=history_seconds,json=historySeconds,proto3" json:"history_seconds,omitempty"`
 	// One index group owns all of its keys, or will soon. From feature level 3 on.
 	HasAtomicWrites bool `protobuf:"varint,30,opt,name=has_atomic_writes,json=hasAtomicWrites,proto3" json:"has_atomic_writes,omitempty"`
 	// The origins whose pages may call the tenant's routes, or "*". From feature level 3 on.
@@ -294,6 +296,13 @@ func (x *Tenant) GetTitle() string {
 func (x *Tenant) GetModifiedVersion() uint64 {
 	if x != nil {
 		return x.ModifiedVersion
+	}
+	return 0
+}
+
+func (x *Tenant) GetHistorySeconds() uint32 {
+	if x != nil {
+		return x.HistorySeconds
 	}
 	return 0
 }
@@ -599,7 +608,7 @@ const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x04 \x01(\x03R\tcreatedAt\x12\x17\n" +
-	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xff\x03\n" +
+	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xa8\x04\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -614,7 +623,8 @@ const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"\rdeleted_at_ms\x18\b \x01(\x03R\vdeletedAtMs\x12\x14\n" +
 	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05title\x18\r \x01(\tR\x05title\x12)\n" +
-	"\x10modified_version\x18\x0f \x01(\x04R\x0fmodifiedVersion\x12*\n" +
+	"\x10modified_version\x18\x0f \x01(\x04R\x0fmodifiedVersion\x12'\n" +
+	"\x0fhistory_seconds\x18\x11 \x01(\rR\x0ehistorySeconds\x12*\n" +
 	"\x11has_atomic_writes\x18\x1e \x01(\bR\x0fhasAtomicWrites\x12'\n" +
 	"\x0fallowed_origins\x18\x10 \x03(\tR\x0eallowedOrigins\"\xc9\x01\n" +
 	"\vTenantDelta\x12!\n" +

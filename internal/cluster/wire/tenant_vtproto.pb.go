@@ -62,6 +62,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.Nonce = m.Nonce
 	r.Title = m.Title
 	r.ModifiedVersion = m.ModifiedVersion
+	r.HistorySeconds = m.HistorySeconds
 	r.HasAtomicWrites = m.HasAtomicWrites
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]*Token, len(rhs))
@@ -290,6 +291,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HistorySeconds != that.HistorySeconds {
+		return false
 	}
 	if this.HasAtomicWrites != that.HasAtomicWrites {
 		return false
@@ -580,6 +584,13 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.HistorySeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySeconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.AllowedOrigins) > 0 {
 		for iNdEx := len(m.AllowedOrigins) - 1; iNdEx >= 0; iNdEx-- {
@@ -1037,6 +1048,9 @@ func (m *Tenant) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HistorySeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistorySeconds))
 	}
 	if m.HasAtomicWrites {
 		n += 3
@@ -1656,6 +1670,25 @@ func (m *Tenant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.AllowedOrigins = append(m.AllowedOrigins, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySeconds", wireType)
+			}
+			m.HistorySeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasAtomicWrites", wireType)
@@ -2948,6 +2981,25 @@ func (m *Tenant) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.AllowedOrigins = append(m.AllowedOrigins, stringValue)
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySeconds", wireType)
+			}
+			m.HistorySeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasAtomicWrites", wireType)

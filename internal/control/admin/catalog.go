@@ -91,7 +91,7 @@ func (c *call) importTenant(saved *wire.Tenant, request *api.ImportDirectoryRequ
 		return saved.Id, nil
 	}
 	if err := cmp.Or(checkTenantName(saved.Name), c.checkAtomicWrites(saved.HasAtomicWrites), c.checkRateLimitScope(saved.IsRateLimitClusterWide),
-		c.checkOrigins(saved.AllowedOrigins)); err != nil {
+		c.checkOrigins(saved.AllowedOrigins), c.checkHistoryLevel(saved.HistorySeconds)); err != nil {
 		return 0, err
 	}
 	tenant := saved.CloneVT()

@@ -51,6 +51,7 @@ func (c *call) describeTenant(tenant *wire.Tenant) api.Tenant {
 		ID: fmt.Sprintf("%016x", tenant.Id), Name: tenant.Name, State: api.TenantActive, Tokens: describeTokens(tenant.Tokens),
 		RequestsPerSecond: tenant.RequestsPerSecond, QuotaBytes: tenant.QuotaBytes, IsOverQuota: tenant.IsOverQuota, Title: tenant.Title,
 		IsRateLimitClusterWide: tenant.IsRateLimitClusterWide, HasAtomicWrites: tenant.HasAtomicWrites, AllowedOrigins: tenant.AllowedOrigins,
+		History: api.Duration(time.Duration(tenant.HistorySeconds) * time.Second),
 	}
 	if tenant.State != wire.TenantState_TENANT_STATE_ACTIVE {
 		remaining := time.Duration(c.state.GetRetentionRemainingMs(tenant, c.leader.GetClockMs())) * time.Millisecond
@@ -124,7 +125,7 @@ func listTenants(c *call) (int, any, error) {
 // measureUsage returns nil if an index group did not answer.
 func (c *call) measureUsage(tenantID uint64) *api.Usage {
 	if usage := broadcast.MeasureUsage(c.Context(), c.router, []uint64{tenantID}, usageTimeout)[tenantID]; usage.IsComplete {
-		return &api.Usage{KeyCount: usage.KeyCount, ValueBytes: usage.ValueBytes}
+		return &api.Usage{KeyCount: usage.KeyCount, ValueBytes: usage.ValueBytes, HistoryBytes: usage.HistoryBytes}
 	}
 	return nil
 }
@@ -174,12 +175,19 @@ func updateTenant(c *call) (int, any, error) {
 	if err := c.checkOrigins(update.AllowedOrigins.GetOrigins()); err != nil {
 		return 0, nil, err
 	}
+	if update.HistorySeconds, err = c.parseHistoryPeriod(request.History); err != nil {
+		return 0, nil, err
+	}
 	if request.QuotaBytes != nil {
 		if usage := broadcast.MeasureUsage(c.Context(), c.router, []uint64{tenant.Id}, usageTimeout)[tenant.Id]; usage.IsComplete {
 			update.ValueBytes = &usage.ChargedBytes
 		}
 	}
-	return c.changeTenant(tenant.Id, &root.Command{RequiresUniqueTitle: true, Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
+	status, described, err := c.changeTenant(tenant.Id, &root.Command{RequiresUniqueTitle: true, Kind: &root.Command_UpdateTenant{UpdateTenant: update}})
+	if err == nil && update.HistorySeconds != nil {
+		err = c.confirmHistoryPeriod(tenant.Id)
+	}
+	return status, described, err
 }
 
 func (c *call) checkRateLimitScope(isClusterWide bool) error {

@@ -47,7 +47,7 @@ func (c *call) describeUsage(tenantIDs []uint64) []api.TenantUsage {
 		described := c.describeTenant(tenant)
 		row := api.TenantUsage{ID: described.ID, Name: described.Name, State: described.State, Requests: api.RequestCounts(requests)}
 		if stored := storage[tenantID]; stored.IsComplete {
-			row.Storage = &api.Usage{KeyCount: stored.KeyCount, ValueBytes: stored.ValueBytes}
+			row.Storage = &api.Usage{KeyCount: stored.KeyCount, ValueBytes: stored.ValueBytes, HistoryBytes: stored.HistoryBytes}
 		}
 		rows = append(rows, row)
 	}

@@ -2539,6 +2539,7 @@ type UpdateTenant struct {
 	Title      *string `protobuf:"bytes,13,opt,name=title,proto3,oneof" json:"title,omitempty"`
 	// From feature level 3 on.
 	HasAtomicWrites *bool       `protobuf:"varint,30,opt,name=has_atomic_writes,json=hasAtomicWrites,proto3,oneof" json:"has_atomic_writes,omitempty"`
+	HistorySeconds  *uint32     `protobuf:"varint,17,opt,name=history_seconds,json=historySeconds,proto3,oneof" json:"history_seconds,omitempty"`
 	AllowedOrigins  *OriginList `protobuf:"bytes,16,opt,name=allowed_origins,json=allowedOrigins,proto3" json:"allowed_origins,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2621,6 +2622,13 @@ func (x *UpdateTenant) GetHasAtomicWrites() bool {
 		return *x.HasAtomicWrites
 	}
 	return false
+}
+
+func (x *UpdateTenant) GetHistorySeconds() uint32 {
+	if x != nil && x.HistorySeconds != nil {
+		return *x.HistorySeconds
+	}
+	return 0
 }
 
 func (x *UpdateTenant) GetAllowedOrigins() *OriginList {
@@ -3296,7 +3304,7 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\rSaveMoveState\x12+\n" +
 	"\x11expected_revision\x18\x01 \x01(\x04R\x10expectedRevision\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
-	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\xf2\x03\n" +
+	"\x06routes\x18\x03 \x03(\v2\r.certkv.RouteR\x06routes\"\xb4\x04\n" +
 	"\fUpdateTenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x123\n" +
 	"\x13requests_per_second\x18\x02 \x01(\rH\x00R\x11requestsPerSecond\x88\x01\x01\x12?\n" +
@@ -3307,14 +3315,16 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\vvalue_bytes\x18\x04 \x01(\x04H\x03R\n" +
 	"valueBytes\x88\x01\x01\x12\x19\n" +
 	"\x05title\x18\r \x01(\tH\x04R\x05title\x88\x01\x01\x12/\n" +
-	"\x11has_atomic_writes\x18\x1e \x01(\bH\x05R\x0fhasAtomicWrites\x88\x01\x01\x12@\n" +
+	"\x11has_atomic_writes\x18\x1e \x01(\bH\x05R\x0fhasAtomicWrites\x88\x01\x01\x12,\n" +
+	"\x0fhistory_seconds\x18\x11 \x01(\rH\x06R\x0ehistorySeconds\x88\x01\x01\x12@\n" +
 	"\x0fallowed_origins\x18\x10 \x01(\v2\x17.certkv.root.OriginListR\x0eallowedOriginsB\x16\n" +
 	"\x14_requests_per_secondB\x1d\n" +
 	"\x1b_is_rate_limit_cluster_wideB\x0e\n" +
 	"\f_quota_bytesB\x0e\n" +
 	"\f_value_bytesB\b\n" +
 	"\x06_titleB\x14\n" +
-	"\x12_has_atomic_writes\"&\n" +
+	"\x12_has_atomic_writesB\x12\n" +
+	"\x10_history_seconds\"&\n" +
 	"\n" +
 	"OriginList\x12\x18\n" +
 	"\aorigins\x18\x01 \x03(\tR\aorigins\"I\n" +

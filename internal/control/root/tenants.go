@@ -40,7 +40,7 @@ func (t *Tenants) merge(header *Header, baseVersion uint64, changed []*wire.Tena
 	defer t.mutex.Unlock()
 	for _, tenant := range changed {
 		t.titles.updateTenant(tenant)
-		if tenant.State == wire.TenantState_TENANT_STATE_PURGED || tenant.State == wire.TenantState_TENANT_STATE_ACTIVE && tenant.QuotaBytes == 0 {
+		if tenant.State == wire.TenantState_TENANT_STATE_PURGED || tenant.State == wire.TenantState_TENANT_STATE_ACTIVE && tenant.QuotaBytes == 0 && tenant.HistorySeconds == 0 {
 			delete(t.monitored, tenant.Id)
 		} else {
 			t.monitored[tenant.Id] = tenant
@@ -48,7 +48,7 @@ func (t *Tenants) merge(header *Header, baseVersion uint64, changed []*wire.Tena
 	}
 }
 
-// ListMonitored returns the tenants that have a quota or await their purge, in no particular order.
+// ListMonitored returns the tenants that have a quota or a history, or await their purge, in no particular order.
 func (t *Tenants) ListMonitored() []*wire.Tenant {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -143,6 +143,7 @@ func (t *transaction) updateTenant(command *UpdateTenant) error {
 	isQuotaRaised := command.GetQuotaBytes() > tenant.QuotaBytes && t.HasFeatureLevel(release.FeatureLevel2)
 	assignIfSet(&tenant.RequestsPerSecond, command.RequestsPerSecond)
 	assignIfSet(&tenant.IsRateLimitClusterWide, command.IsRateLimitClusterWide)
+	assignIfSet(&tenant.HistorySeconds, command.HistorySeconds)
 	assignIfSet(&tenant.Title, command.Title)
 	assignIfSet(&tenant.HasAtomicWrites, command.HasAtomicWrites)
 	assignIfSet(&tenant.QuotaBytes, command.QuotaBytes)
