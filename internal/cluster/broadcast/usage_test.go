@@ -22,12 +22,12 @@ func TestReportsAreCompleteOnlyIfTheyPartitionTheTenant(t *testing.T) {
 		groups   []string
 		expected Usage
 	}{
-		"one group":      {[]string{"az"}, Usage{1, 10, 13, true}},
-		"interleaved":    {[]string{"cm", "acmz"}, Usage{2, 20, 26, true}},
+		"one group":      {[]string{"az"}, Usage{KeyCount: 1, ValueBytes: 10, ChargedBytes: 13, IsComplete: true}},
+		"interleaved":    {[]string{"cm", "acmz"}, Usage{KeyCount: 2, ValueBytes: 20, ChargedBytes: 26, IsComplete: true}},
 		"no group":       {nil, Usage{}},
-		"gap at start":   {[]string{"bz"}, Usage{1, 10, 13, false}},
-		"gap in between": {[]string{"ac", "mz"}, Usage{2, 20, 26, false}},
-		"gap at end":     {[]string{"am"}, Usage{1, 10, 13, false}},
+		"gap at start":   {[]string{"bz"}, Usage{KeyCount: 1, ValueBytes: 10, ChargedBytes: 13}},
+		"gap in between": {[]string{"ac", "mz"}, Usage{KeyCount: 2, ValueBytes: 20, ChargedBytes: 26}},
+		"gap at end":     {[]string{"am"}, Usage{KeyCount: 1, ValueBytes: 10, ChargedBytes: 13}},
 		"overlap":        {[]string{"am", "cz"}, Usage{}},
 	} {
 		var reports []spanUsage
@@ -38,4 +38,14 @@ func TestReportsAreCompleteOnlyIfTheyPartitionTheTenant(t *testing.T) {
 	}
 	lastTenant := keyspan.ForTenant(1<<64 - 1)
 	require.True(t, sumReports(lastTenant, []spanUsage{{spans: keyspan.Set{lastTenant}}}).IsComplete)
+}
+
+func TestHistoryGetsWhatTheKeysLeaveOfTheQuota(t *testing.T) {
+	usage := Usage{ChargedBytes: 600, HistoryBytes: 800, IsComplete: true}
+	for quotaBytes, expected := range map[uint64]float64{0: 0, 500: 1, 1000: 0.5, 1400: 0} {
+		require.InDelta(t, expected, usage.ComputeExcessShare(quotaBytes), 1e-9, "quota_bytes=%d", quotaBytes)
+	}
+	usage.IsHistoryBeingRead = true
+	require.Zero(t, usage.ComputeExcessShare(600), "a revert must not prune what it has yet to read")
+	require.Positive(t, usage.ComputeExcessShare(400))
 }

@@ -282,6 +282,7 @@ func checkFollower(t *rapid.T, leader *testReplica) {
 	prefixes := []byte{
 		store.OwnershipPrefix, store.JournalPrefix, store.HeadPrefix, store.ReferencePrefix, store.ExpiryPrefix, store.ResultPrefix, store.ChangePrefix,
 		store.AcceptedClockPrefix, store.ElapsedExpiryPrefix, store.HintPrefix, store.CompactReferencePrefix,
+		store.HistoryPrefix, store.HistoryAgePrefix, store.TenantHistoryPrefix, store.RewindPrefix,
 	}
 	require.Equal(t, dumpRecords(t, leader.store, prefixes...), dumpRecords(t, database, prefixes...))
 	require.True(t, maps.Equal(leader.machine.Tenants.Rows, follower.Tenants.Rows))

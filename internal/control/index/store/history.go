@@ -66,16 +66,15 @@ func AppendHistoryKey(destination []byte, id ChangeID) []byte {
 
 // ParseHistoryKey allocates the index key. It pads a damaged database key.
 func ParseHistoryKey(databaseKey []byte) ChangeID {
-	databaseKey = padKey(databaseKey, 1+2*MinKeySize+2+changeIDSize, 1+MinKeySize+2+changeIDSize)
+	databaseKey = padKey(databaseKey, 1+2+changeIDSize)
 	numbersOffset := len(databaseKey) - changeIDSize
 	key := bytes.ReplaceAll(databaseKey[1:numbersOffset-2], []byte{0, escapeByte}, []byte{0})
-	return parseChangeID(padKey(key, MinKeySize, MinKeySize), databaseKey[numbersOffset:])
+	return parseChangeID(padKey(key, MinKeySize), databaseKey[numbersOffset:])
 }
 
-// padKey extends a key that is shorter than minSize to size.
-func padKey(key []byte, size, minSize int) []byte {
+func padKey(key []byte, minSize int) []byte {
 	if len(key) < minSize {
-		return slices.Concat(key, make([]byte, size-len(key)))
+		return slices.Concat(key, make([]byte, minSize-len(key)))
 	}
 	return key
 }
@@ -102,7 +101,7 @@ func AppendAgeKey(destination []byte, id ChangeID) []byte {
 // ParseAgeKey allocates the index key. It pads a damaged database key.
 func ParseAgeKey(databaseKey []byte) ChangeID {
 	const numbersOffset, minSize = 1 + wire.TenantIDSize, 1 + MinKeySize + changeIDSize
-	databaseKey = padKey(databaseKey, minSize, minSize)
+	databaseKey = padKey(databaseKey, minSize)
 	return parseChangeID(slices.Concat(databaseKey[1:numbersOffset], databaseKey[numbersOffset+changeIDSize:]), databaseKey[numbersOffset:])
 }
 
