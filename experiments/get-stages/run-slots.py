@@ -4,6 +4,7 @@
 Usage: run-slots.py CLUSTER...
 A cluster is BINARY,WORKLOAD,KEY_COUNT,http|streams,SLOT..., and a slot is RATE_IN_THOUSANDS[:SWITCHES[:SECONDS]].
 A binary with stages.patch follows the switches, such as round=8+control=4, and reports the steps of its gets.
+A last switch of trace=gateway or trace=control-0 summarizes an execution trace instead.
 The columns are those of ../full-size-scores/compare.py, and then those steps.
 """
 import json
@@ -19,12 +20,18 @@ sys.path.append(str(Path(__file__).parent.parent / "full-size-scores"))
 import compare  # noqa: E402
 
 
-def fetch_stages(directory: Path, port: int, seconds: int) -> str:
+def fetch_stages(directory: Path, port: int, seconds: int, switches: str) -> str:
     time.sleep(3)  # the generator's start and warmup
     headers = {"Authorization": "Bearer " + (directory / "admin-token").read_text().strip()}
-    request = urllib.request.Request(f"http://127.0.0.1:{port}/debug/pprof/stages?seconds={seconds - 1}", headers=headers)
+    traced_node = switches.partition("trace=")[2]
+    target = "stages?" if not traced_node else "trace?" if traced_node == "gateway" else f"trace?node={traced_node}&"
+    request = urllib.request.Request(f"http://127.0.0.1:{port}/debug/pprof/{target}seconds={seconds - 1}", headers=headers)
     try:
-        return urllib.request.urlopen(request).read().decode()
+        content = urllib.request.urlopen(request).read()
+        if not traced_node:
+            return content.decode()
+        (directory / "trace").write_bytes(content)
+        return "\n" + compare.run_pinned("0-31", Path(__file__).with_name("summarize-trace.py"), directory / "trace")
     except OSError:
         return ""  # The binary lacks the patch.
 
@@ -49,7 +56,7 @@ def run_cluster(index: int, cluster: str, cluster_count: int) -> str:
                 thousands, switches, seconds = (*slot.split(":"), "", "")[:3]
                 rate, duration = round(float(thousands) * 1000), int(seconds or 4)
                 switches_path.write_text(switches)
-                stages = executor.submit(fetch_stages, directory, port, duration)
+                stages = executor.submit(fetch_stages, directory, port, duration, switches)
                 options = ["--rate", rate, "--duration", f"{duration}s", "--warmup", "2s", "--verify-keys", 2000, "--json"]
                 measurement = json.loads(compare.run_pinned(client_cores, *bench, *options, timeout=120))["measurements"][0]
                 lag = measurement["generator"]["schedule_lag"]["p99_ms"]
