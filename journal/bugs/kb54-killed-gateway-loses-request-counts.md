@@ -15,5 +15,6 @@
 - **Designs for that, reasoned and not built:** Storing the report before the slots are cleared needs a mark in each slot, so that the next process subtracts each row once, and a slot has no free byte.
   `Add` writes the checksum and the row separately, so a kill between them discards that slot too; that needs two copies per slot. Evicted rows need a table in the file that can grow.
   Waiting for a locked file would delay every start beside a process that still runs, and any timeout leaves the case open.
+- **Later:** [Those designs were built](counts-lost-or-repeated-at-a-kill.md).
 - **Cost** (not benchmarked): 7 MiB of tmpfs per gateway. A request does the same work. Operators must copy the unit again.
 - **Test:** `TestNextProcessReportsTheCountsOfKilledOnesOnce`, `TestInheritedRequestReportCountsOnce`. The script now sets the directory; `kb54_machine_crash_loses_request_counts` does not, and is expected to fail.

@@ -8,5 +8,6 @@
 - **Result:** With 24 kills and stops of a gateway, 6 of them while all control nodes were paused, the totals were exact in 3 of 3 runs.
 - **Limit:** A copy still counts twice if it has a damaged report, or beyond a report's 50,000 rows. One from before the first acknowledged report has [its own fix](first-counts-file-counts-twice.md).
 - **Design for that, reasoned and not built:** The leader's reply would say that it dropped a report, and the gateway would then drop the other adopted rows. A damaged report needs its sequence outside its checksum.
+- **Later:** [Both cases were fixed](counts-lost-or-repeated-at-a-kill.md), without a change of the reply.
 - **Cost:** The dropped report also has the new process's first counts. It is also dropped if a process without the file has reported in between.
 - **Test:** `TestOnlyAReportOfAdoptedCountsHasAPreviousSequence`, `TestCountsFromAnOldCopyOfTheFileAreNotAddedAgain`, `TestLeaderWithoutAQuorumDropsNoInheritedReport`.

@@ -23,17 +23,13 @@ const (
 	// all tenants would occupy a core on each root replica for longer than a get may take.
 	reportInterval = 500 * time.Millisecond
 	partitionCount = 11
-	slotCount      = 1 << 16
 )
 
 // Meter holds the counts that a gateway has not yet delivered.
 type Meter struct {
-	// slots is indexed by the low bits of a tenant's serial number, so a request touches one cache line.
-	slots        *[slotCount]meterSlot
-	saved        *savedCounts // nil unless the slots are in a file
-	hasCounts    [partitionCount]atomic.Bool
-	evictedMutex sync.Mutex
-	evicted      Table // the rows whose slot another tenant took
+	slots     slotTable
+	saved     *savedCounts // on the heap until KeepInFile
+	hasCounts [partitionCount]atomic.Bool
 
 	incarnation  uint64
 	processStart *wire.ProcessStart // nil if it is unknown
@@ -43,39 +39,27 @@ type Meter struct {
 	pending      *wire.RequestReport // sent, and not acknowledged
 	lastSequence uint64
 	takenTurn    int64 // the last multiple of reportInterval whose partition has been taken
-	unreported   []Row // taken from the slots, and in no report yet
+	dueIndexes   []int // of the slots whose counts go into the next reports
 
-	// hasAdoptedCounts means that the slots have counts of an earlier process. The first report takes every partition.
+	// hasAdoptedCounts means that the slots at dueIndexes have counts of an earlier process.
 	hasAdoptedCounts   bool
 	damagedRecordCount int
 }
 
-type meterSlot struct {
-	mutex sync.Mutex
-	row   Row
-	// checksum covers row, if that has counts and is in a file. It also fills the cache line.
-	checksum uint64
-}
-
 // NewMeter returns an empty meter. send returns nil once a report is committed.
 func NewMeter(incarnation uint64, send func(context.Context, *wire.RequestReport) error) *Meter {
-	return &Meter{slots: new([slotCount]meterSlot), incarnation: incarnation, processStart: readProcessStart(), send: send}
+	m := &Meter{saved: new(savedCounts), incarnation: incarnation, processStart: readProcessStart(), send: send}
+	m.slots.primary, m.slots.overflowIndexes = &m.saved.slots, map[uint64]int{}
+	m.slots.allocatePage = func() *slotPage { return new(slotPage) }
+	return m
 }
 
 // Add counts requests of a tenant. It is safe for concurrent use.
 func (m *Meter) Add(row Row) {
-	slot := &m.slots[row.TenantID%slotCount]
-	slot.mutex.Lock()
-	if slot.row.TenantID == row.TenantID {
-		row.Add(slot.row.Counts)
-	} else {
-		m.evictRow(slot.row)
+	if row.Counts == (Counts{}) { // It would occupy an overflow slot that no report frees.
+		return
 	}
-	if m.saved != nil {
-		slot.checksum = computeChecksum(&row)
-	}
-	slot.row = row
-	slot.mutex.Unlock()
+	m.slots.addRow(row)
 	if hasCounts := &m.hasCounts[findPartition(row.TenantID)]; !hasCounts.Load() {
 		hasCounts.Store(true)
 	}
@@ -83,14 +67,6 @@ func (m *Meter) Add(row Row) {
 
 // findPartition divides the ids into ranges, so that the stored totals of a partition are adjacent.
 func findPartition(tenantID uint64) uint64 { return tenantID >> 32 * partitionCount >> 32 }
-
-func (m *Meter) evictRow(row Row) {
-	if row.Counts != (Counts{}) {
-		m.evictedMutex.Lock()
-		defer m.evictedMutex.Unlock()
-		m.evicted.Add(row)
-	}
-}
 
 // ReportContinually delivers the counts until ctx ends.
 func (m *Meter) ReportContinually(ctx context.Context) {
@@ -121,8 +97,7 @@ func (m *Meter) deliverReport(ctx context.Context, isUrgent bool) (hasReport boo
 	m.reportMutex.Lock()
 	defer m.reportMutex.Unlock()
 	if err == nil && m.pending == report {
-		m.pending = nil
-		m.saved.acknowledgeReport(report)
+		m.acknowledgeReport()
 	}
 	return true, err
 }
@@ -134,22 +109,18 @@ func (m *Meter) prepareReport(isComplete bool) *wire.RequestReport {
 	if m.pending != nil {
 		return m.pending
 	}
-	if len(m.unreported) == 0 {
-		m.unreported = m.takeRows(isComplete)
+	if len(m.dueIndexes) == 0 {
+		m.dueIndexes, m.hasAdoptedCounts = m.listDueSlots(isComplete), false
 	}
-	if rowCount := min(len(m.unreported), TargetRowCount); rowCount > 0 {
-		m.lastSequence++
-		m.pending = &wire.RequestReport{
-			Incarnation: m.incarnation, Sequence: m.lastSequence, ProcessStart: m.processStart, Counts: EncodeRows(m.unreported[:rowCount]...),
-		}
-		m.saved.storeReport(m.pending, m.hasAdoptedCounts)
-		m.unreported, m.hasAdoptedCounts = m.unreported[rowCount:], false
+	if rowCount := min(len(m.dueIndexes), TargetRowCount); rowCount > 0 {
+		m.storeReport(m.dueIndexes[:rowCount])
+		m.dueIndexes = m.dueIndexes[rowCount:]
 	}
 	return m.pending
 }
 
-// takeRows takes the partitions that are due, or all if isComplete is set. It may return two rows for a tenant.
-func (m *Meter) takeRows(isComplete bool) (rows []Row) {
+// listDueSlots covers the partitions that are due, or all if isComplete is set. A tenant may have two slots.
+func (m *Meter) listDueSlots(isComplete bool) []int {
 	turn := time.Now().Round(reportInterval).UnixNano() / int64(reportInterval)
 	dueCount := turn - m.takenTurn
 	if m.takenTurn = turn; isComplete || dueCount < 0 || dueCount > partitionCount {
@@ -160,30 +131,17 @@ func (m *Meter) takeRows(isComplete bool) (rows []Row) {
 		partition := uint64(turn-offset) % partitionCount
 		selected[partition] = m.hasCounts[partition].Swap(false)
 	}
-	if slices.Contains(selected[:], true) {
-		rows = m.takePartitions(selected)
+	if !slices.Contains(selected[:], true) {
+		return nil
 	}
-	m.evictedMutex.Lock()
-	defer m.evictedMutex.Unlock()
-	rows, m.evicted = append(rows, m.evicted.Rows...), Table{}
-	return rows
+	return m.listSlotsWithCounts(func(tenantID uint64) bool { return selected[findPartition(tenantID)] })
 }
 
-// takePartitions clears the slots only after its scan, because a kill loses the counts that are taken and in no report.
-func (m *Meter) takePartitions(selected [partitionCount]bool) (rows []Row) {
-	var dueSlots []*meterSlot
-	for index := range m.slots {
-		slot := &m.slots[index]
-		slot.mutex.Lock()
-		if selected[findPartition(slot.row.TenantID)] && slot.row.Counts != (Counts{}) {
-			dueSlots = append(dueSlots, slot)
+func (m *Meter) listSlotsWithCounts(isSelected func(tenantID uint64) bool) (indexes []int) {
+	for index := range m.slots.countSlots() {
+		if state := m.slots.readSlot(index); state.Counts != (Counts{}) && isSelected(state.TenantID) {
+			indexes = append(indexes, index)
 		}
-		slot.mutex.Unlock()
 	}
-	for _, slot := range dueSlots {
-		slot.mutex.Lock()
-		rows, slot.row.Counts, slot.checksum = append(rows, slot.row), Counts{}, 0
-		slot.mutex.Unlock()
-	}
-	return rows
+	return indexes
 }

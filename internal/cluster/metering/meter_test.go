@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -62,6 +63,7 @@ func BenchmarkAdd(b *testing.B) {
 	for _, tenantCount := range []uint64{1, 40_000} {
 		b.Run(fmt.Sprint(tenantCount), func(b *testing.B) {
 			meter := NewMeter(1, nil)
+			require.NoError(b, meter.KeepInFile(filepath.Join(b.TempDir(), "counts")))
 			b.RunParallel(func(iterations *testing.PB) {
 				for iterations.Next() {
 					meter.Add(Row{rand.Uint64N(tenantCount), Counts{ReadCount: 1, SentBytes: 1000}})

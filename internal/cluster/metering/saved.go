@@ -1,12 +1,12 @@
 package metering
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
+	"crypto/sha512"
+	"errors"
 	"fmt"
+	"io"
 	"os"
-	"sync"
-	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,24 +18,16 @@ import (
 
 const (
 	// layoutVersion must change with the memory layout of savedCounts.
-	layoutVersion  = 3
-	bootIDPath     = "/proc/sys/kernel/random/boot_id"
-	maxReportBytes = (TargetRowCount + 1) * 6 * binary.MaxVarintLen64
-)
+	layoutVersion = 4
+	bootIDPath    = "/proc/sys/kernel/random/boot_id"
+	pageBytes     = int64(unsafe.Sizeof(slotPage{}))
+	// The file has a savedCounts, and from pagesOffset on the pages of overflow slots.
+	pagesOffset = (int64(unsafe.Sizeof(savedCounts{})) + pageBytes - 1) / pageBytes * pageBytes
 
-// savedCounts is the content of a mapped file, which outlives a killed process. Counts leave the slots before they
-// enter the report, so a kill between the two loses them, and none is in both.
-type savedCounts struct {
-	// fingerprint covers the boot id, because a power loss can bring back counts that were reported.
-	fingerprint             [sha256.Size]byte
-	reportSize              atomic.Uint64
-	acknowledgedIncarnation atomic.Uint64
-	acknowledgedSequence    atomic.Uint64 // 0 if the totals may have another last report
-	reportChecksum          atomic.Uint64
-	slots                   [slotCount]meterSlot // aligned to cache lines
-	report                  [maxReportBytes]byte
-	fileStartNs             atomic.Int64 // see wire.RequestReport
-}
+	// A killed process keeps its lock until the kernel has freed its memory.
+	lockTimeout       = 10 * time.Second
+	lockRetryInterval = 20 * time.Millisecond
+)
 
 // readProcessStart returns nil if the boot id or the clock is unreadable.
 func readProcessStart() *wire.ProcessStart {
@@ -47,112 +39,136 @@ func readProcessStart() *wire.ProcessStart {
 	return &wire.ProcessStart{BootIdHash: xxhash.Sum64(bootID), MonotonicNs: now.Nano()}
 }
 
-func computeChecksum(row *Row) uint64 {
-	return xxhash.Sum64(unsafe.Slice((*byte)(unsafe.Pointer(row)), unsafe.Sizeof(*row)))
-}
-
-// storeReport also sets the report's PreviousIncarnation and, if hasAdoptedCounts is set, its PreviousSequence or FileStartNs.
-func (s *savedCounts) storeReport(report *wire.RequestReport, hasAdoptedCounts bool) {
-	if s == nil {
-		return
-	}
-	report.PreviousIncarnation = s.acknowledgedIncarnation.Load()
-	if hasAdoptedCounts {
-		if report.PreviousSequence = s.acknowledgedSequence.Load(); report.PreviousSequence == 0 {
-			report.FileStartNs = s.fileStartNs.Load()
-		}
-	}
-	if size, err := report.MarshalToVT(s.report[:]); err == nil {
-		s.reportChecksum.Store(xxhash.Sum64(s.report[:size]))
-		s.reportSize.Store(uint64(size))
-	}
-}
-
-func (s *savedCounts) acknowledgeReport(report *wire.RequestReport) {
-	if s == nil {
-		return
-	}
-	sequence := report.Sequence
-	if report.IsInherited && report.PreviousIncarnation == 0 { // The leader may have answered without adding it.
-		sequence = 0
-	}
-	s.acknowledgedIncarnation.Store(report.Incarnation)
-	s.acknowledgedSequence.Store(sequence)
-	s.reportSize.Store(0)
-}
-
-// loadReport returns nil if the report is damaged. reportSize must not be 0.
-func (s *savedCounts) loadReport() *wire.RequestReport {
-	size, report := s.reportSize.Load(), &wire.RequestReport{IsInherited: true}
-	if size > maxReportBytes || xxhash.Sum64(s.report[:size]) != s.reportChecksum.Load() || report.UnmarshalVT(s.report[:size]) != nil {
-		return nil
-	}
-	return report
-}
-
 // KeepInFile moves the meter's state to the file at path, and adopts the counts that an earlier process left there.
-// It must precede any other call. After an error, the meter works without the file.
+// It must precede any other call. It fails with fileutil.ErrInUse if that process has not ended within lockTimeout.
+// After another error, the meter works without the file.
 func (m *Meter) KeepInFile(path string) error {
-	saved, err := mapCounts(path)
+	file, err := waitForLock(path)
 	if err != nil {
-		return fmt.Errorf("map %s: %w", path, err)
+		return err
 	}
-	m.saved, m.slots = saved, &saved.slots
-	saved.fileStartNs.CompareAndSwap(0, m.processStart.GetMonotonicNs())
-	for index := range m.slots {
-		slot := &m.slots[index]
-		slot.mutex = sync.Mutex{} // The killed process may have held the mutex.
-		switch {
-		case slot.row.Counts == (Counts{}):
-		case slot.checksum != computeChecksum(&slot.row):
-			slot.row = Row{}
-			m.damagedRecordCount++
-		default:
-			m.hasAdoptedCounts = true
-			m.hasCounts[findPartition(slot.row.TenantID)].Store(true)
-		}
+	saved, pages, err := mapCounts(file)
+	if err != nil {
+		return errors.Join(fmt.Errorf("map %s: %w", path, err), file.Close())
 	}
-	if saved.reportSize.Load() > 0 {
-		if m.pending = saved.loadReport(); m.pending == nil {
-			// The totals may have the damaged report, so the file counts as new.
-			saved.fileStartNs.Store(m.processStart.GetMonotonicNs())
-			saved.acknowledgedSequence.Store(0)
-			saved.reportSize.Store(0)
-			m.damagedRecordCount++
+	m.saved, m.slots.primary = saved, &saved.slots
+	m.adoptCounts(pages)
+	isFull := false
+	m.slots.allocatePage = func() *slotPage {
+		if !isFull {
+			if page, err := addPage(file, len(m.slots.pages)); err == nil {
+				return page
+			}
 		}
+		isFull = true // A later page would follow a hole.
+		return new(slotPage)
 	}
 	return nil
 }
 
-// GetDamagedRecordCount returns the number of slots and reports that KeepInFile has discarded for their checksum.
+// GetDamagedRecordCount returns the number of slots and rows that KeepInFile has discarded for their checksums.
 func (m *Meter) GetDamagedRecordCount() int { return m.damagedRecordCount }
 
-// mapCounts never removes the mapping, which also holds the file's lock until the process ends.
-func mapCounts(path string) (*savedCounts, error) {
-	const fileSize = int(unsafe.Sizeof(savedCounts{}))
-	bootID, err := os.ReadFile(bootIDPath)
-	if err != nil {
-		return nil, err
+func (m *Meter) adoptCounts(pages []*slotPage) {
+	rows, isUsable := m.loadReportRows()
+	if !isUsable {
+		m.saved.ledger.store(ledger{}) // A kill then repeats what follows.
 	}
-	file, err := fileutil.OpenExclusive(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	expected := sha256.Sum256(append(bootID, layoutVersion))
-	content := make([]byte, fileSize)
-	if _, err := file.ReadAt(content, 0); err != nil || [sha256.Size]byte(content) != expected {
-		clear(content)
-		// Written zeros reserve the space. A store to a hole on a full filesystem would raise SIGBUS.
-		if _, err := file.WriteAt(content, 0); err != nil {
-			return nil, err
+	current := m.saved.ledger.load()
+	repairSlots := func(slots []slot) {
+		for index := range slots {
+			if !isUsable {
+				slots[index] = slot{}
+			} else if !slots[index].repair() {
+				slots[index].store(slotState{reportNumber: current.reportNumber})
+				m.damagedRecordCount++
+			}
 		}
 	}
-	memory, err := unix.Mmap(int(file.Fd()), 0, fileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	repairSlots(m.saved.slots[:])
+	for _, page := range pages {
+		repairSlots(page[:])
+		m.slots.appendPage(page)
+	}
+	if !isUsable {
+		m.saved.ledger.store(ledger{fileStartNs: m.processStart.GetMonotonicNs()})
+	} else if current.pending.sequence != 0 {
+		m.completeReport(rows)
+	}
+	m.dueIndexes = m.listSlotsWithCounts(func(uint64) bool { return true })
+	m.hasAdoptedCounts = len(m.dueIndexes) > 0
+}
+
+// loadReportRows returns the intact rows of the pending report. The slots are not usable if the file is new, or if
+// damage hides which of their counts a report has.
+func (m *Meter) loadReportRows() (rows []reportRow, isUsable bool) {
+	if !m.saved.ledger.repair() {
+		m.damagedRecordCount++
+		return nil, false
+	}
+	current := m.saved.ledger.load()
+	for _, row := range m.saved.rows[:current.pending.rowCount] {
+		if row.isIntact() && row.value.reportNumber == current.reportNumber {
+			rows = append(rows, row.value)
+		} else {
+			m.damagedRecordCount++
+		}
+	}
+	return rows, current.fileStartNs != 0 && (current.pending.isSubtracted || len(rows) == int(current.pending.rowCount))
+}
+
+func waitForLock(path string) (*os.File, error) {
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(lockRetryInterval) {
+		if file, err := fileutil.OpenExclusive(path); !errors.Is(err, fileutil.ErrInUse) || time.Now().After(deadline) {
+			return file, err
+		}
+	}
+}
+
+// mapCounts never removes the mappings, which also hold the file's lock until the process ends.
+func mapCounts(file *os.File) (*savedCounts, []*slotPage, error) {
+	bootID, err := os.ReadFile(bootIDPath)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	// The fingerprint covers the boot id, because a power loss can bring back counts that were reported.
+	expected := sha512.Sum512(append(bootID, layoutVersion))
+	content, err := io.ReadAll(file)
+	if err != nil || int64(len(content)) < pagesOffset || [sha512.Size]byte(content) != expected {
+		content = make([]byte, pagesOffset)
+		if err := file.Truncate(0); err != nil {
+			return nil, nil, err
+		}
+		// Written zeros reserve the space. A store to a hole on a full filesystem would raise SIGBUS.
+		if _, err := file.WriteAt(content, 0); err != nil {
+			return nil, nil, err
+		}
+	}
+	memory, err := mapRange(file, 0, int64(len(content))/pageBytes*pageBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	var pages []*slotPage
+	for offset := pagesOffset; offset < int64(len(memory)); offset += pageBytes {
+		pages = append(pages, (*slotPage)(unsafe.Pointer(&memory[offset])))
 	}
 	saved := (*savedCounts)(unsafe.Pointer(&memory[0]))
 	saved.fingerprint = expected
-	return saved, nil
+	return saved, pages, nil
+}
+
+func addPage(file *os.File, pageIndex int) (*slotPage, error) {
+	offset := pagesOffset + int64(pageIndex)*pageBytes
+	if _, err := file.WriteAt(make([]byte, pageBytes), offset); err != nil {
+		return nil, err
+	}
+	memory, err := mapRange(file, offset, pageBytes)
+	if err != nil {
+		return nil, err
+	}
+	return (*slotPage)(unsafe.Pointer(&memory[0])), nil
+}
+
+func mapRange(file *os.File, offset, length int64) ([]byte, error) {
+	return unix.Mmap(int(file.Fd()), offset, int(length), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }

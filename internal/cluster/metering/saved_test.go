@@ -6,11 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
 // processChain starts meters on a copy of the previous one's file, which is what a kill leaves.
@@ -48,7 +51,6 @@ func TestNextProcessReportsTheCountsOfKilledOnesOnce(t *testing.T) {
 	first.Add(Row{1, Counts{ReadCount: 10}})
 	require.Error(t, first.Flush(t.Context()))
 	first.Add(Row{1, Counts{ReadCount: 100}})
-	first.slots[1].mutex.Lock()
 
 	second := chain.startMeter(nil)
 	second.Add(Row{1, Counts{ReadCount: 1000}})
@@ -75,30 +77,104 @@ func TestCountsOfAnotherBootAreDiscarded(t *testing.T) {
 func TestFileOfARunningProcessIsNotAdopted(t *testing.T) {
 	chain := &processChain{t: t}
 	chain.startMeter(nil)
-	require.ErrorContains(t, NewMeter(2, nil).KeepInFile(chain.path), "in use by another process")
+	synctest.Test(t, func(t *testing.T) { require.ErrorIs(t, NewMeter(2, nil).KeepInFile(chain.path), fileutil.ErrInUse) })
 }
 
-func TestDamagedSlotIsDiscarded(t *testing.T) {
-	const rowOffset = unsafe.Offsetof(savedCounts{}.slots) + unsafe.Sizeof(meterSlot{}) + unsafe.Offsetof(meterSlot{}.row)
-	for _, isReported := range []bool{false, true} {
-		for _, fieldOffset := range []uintptr{unsafe.Offsetof(Row{}.TenantID), unsafe.Offsetof(Row{}.Counts)} {
-			chain := &processChain{t: t}
-			first := chain.startMeter(nil)
-			first.Add(Row{1, Counts{ReadCount: 1}})
-			if isReported {
-				require.NoError(t, first.Flush(t.Context()))
-			}
-			first.Add(Row{2, Counts{ReadCount: 10}})
-			chain.accepted = nil
-			require.NoError(t, chain.startMeter(func(content []byte) { content[rowOffset+fieldOffset+4] ^= 1 }).Flush(t.Context()))
-			require.Len(t, chain.accepted, 1)
-			require.Equal(t, EncodeRows(Row{2, Counts{ReadCount: 10}}), chain.accepted[0].Counts)
+func TestFileOfAnEndingProcessIsAdopted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "counts")
+		locked, err := fileutil.OpenExclusive(path)
+		require.NoError(t, err)
+		time.AfterFunc(lockTimeout/2, func() { _ = locked.Close() })
+		require.NoError(t, NewMeter(2, nil).KeepInFile(path))
+	})
+}
+
+func (c *processChain) sumReads() (readCount uint64) {
+	for _, report := range c.accepted {
+		for _, count := range report.Counts.ReadCounts {
+			readCount += count
 		}
+	}
+	return readCount
+}
+
+func editSaved(edit func(*savedCounts)) func([]byte) {
+	return func(content []byte) { edit((*savedCounts)(unsafe.Pointer(&content[0]))) }
+}
+
+func TestKillKeepsTheCountsOfManyTenantsThatShareSlots(t *testing.T) {
+	const tenantCount = primarySlotCount + 2*pageSlotCount
+	chain := &processChain{t: t, sendErr: errors.New("the root group has no leader")}
+	first := chain.startMeter(nil)
+	for tenantID := range uint64(tenantCount) {
+		first.Add(Row{tenantID, Counts{ReadCount: 1}})
+	}
+	require.Error(t, first.Flush(t.Context()))
+	chain.sendErr = nil
+	require.NoError(t, chain.startMeter(nil).Flush(t.Context()))
+	require.EqualValues(t, tenantCount, chain.sumReads())
+}
+
+func TestEveryReportOfAdoptedCountsNamesThePreviousOne(t *testing.T) {
+	chain := &processChain{t: t}
+	first := chain.startMeter(nil)
+	for tenantID := range uint64(TargetRowCount + 1) {
+		first.Add(Row{tenantID, Counts{ReadCount: 1}})
+	}
+	require.NoError(t, chain.startMeter(nil).Flush(t.Context()))
+	require.Len(t, chain.accepted, 2)
+	require.Equal(t, [2]uint64{2, 1}, [2]uint64{chain.accepted[1].PreviousIncarnation, chain.accepted[1].PreviousSequence})
+}
+
+func TestKillWhileCountsMoveIntoAReportLosesNone(t *testing.T) {
+	chain := &processChain{t: t, sendErr: errors.New("the root group has no leader")}
+	first := chain.startMeter(nil)
+	for tenantID := range uint64(4) {
+		first.Add(Row{tenantID, Counts{ReadCount: 1}})
+	}
+	before := [4]slot(first.saved.slots[:4])
+	require.Error(t, first.Flush(t.Context()))
+	first.Add(Row{0, Counts{ReadCount: 10}})
+	chain.sendErr = nil
+	second := chain.startMeter(editSaved(func(saved *savedCounts) {
+		current := saved.ledger.load()
+		current.pending.isSubtracted = false
+		saved.ledger.store(current)
+		saved.slots[1][1] = before[1][1]
+		saved.slots[2][0].checksum, saved.slots[2][1] = before[2][0].checksum, before[2][1]
+		saved.slots[3] = before[3]
+	}))
+	require.NoError(t, second.Flush(t.Context()))
+	require.EqualValues(t, 14, chain.sumReads())
+	require.Zero(t, second.GetDamagedRecordCount())
+}
+
+func TestDamagedSlotIsDiscardedUnlessItsMirrorIsIntact(t *testing.T) {
+	for damagedCount, expected := range []uint64{11, 11, 10} {
+		chain := &processChain{t: t}
+		first := chain.startMeter(nil)
+		first.Add(Row{1, Counts{ReadCount: 1}})
+		first.Add(Row{2, Counts{ReadCount: 10}})
+		require.NoError(t, chain.startMeter(editSaved(func(saved *savedCounts) {
+			for index := range damagedCount {
+				saved.slots[1][index].value.ReadCount ^= 1 << 32
+			}
+		})).Flush(t.Context()))
+		require.Equal(t, expected, chain.sumReads())
 	}
 }
 
-func TestDamagedReportIsDiscarded(t *testing.T) {
-	const countsTagOffset = unsafe.Offsetof(savedCounts{}.report) + 13
+func TestDamagedLedgerDiscardsTheFile(t *testing.T) {
+	chain := &processChain{t: t}
+	chain.startMeter(nil).Add(Row{1, Counts{ReadCount: 1}})
+	second := chain.startMeter(editSaved(func(saved *savedCounts) { saved.ledger[0].checksum, saved.ledger[1].checksum = 1, 1 }))
+	require.NoError(t, second.Flush(t.Context()))
+	require.Empty(t, chain.accepted)
+	require.Equal(t, 1, second.GetDamagedRecordCount())
+}
+
+func TestDamagedReportKeepsItsSequence(t *testing.T) {
 	chain := &processChain{t: t}
 	first := chain.startMeter(nil)
 	first.Add(Row{1, Counts{ReadCount: 1}})
@@ -109,13 +185,17 @@ func TestDamagedReportIsDiscarded(t *testing.T) {
 	first.Add(Row{1, Counts{ReadCount: 100}})
 
 	chain.sendErr, chain.accepted = nil, nil
-	second := chain.startMeter(func(content []byte) { content[countsTagOffset] ^= 0x40 })
+	second := chain.startMeter(editSaved(func(saved *savedCounts) { saved.rows[0].value.ReadCount ^= 1 << 32 }))
 	require.NoError(t, second.Flush(t.Context()))
-	require.Len(t, chain.accepted, 1)
-	require.Equal(t, []uint64{100}, chain.accepted[0].Counts.ReadCounts)
-	require.Zero(t, chain.accepted[0].PreviousSequence)
-	require.Equal(t, second.processStart.MonotonicNs, chain.accepted[0].FileStartNs)
+	require.Len(t, chain.accepted, 2)
+	require.EqualValues(t, 100, chain.sumReads())
+	require.EqualValues(t, 2, chain.accepted[1].PreviousSequence, "the leader recognizes an old copy by it")
 	require.Equal(t, 1, second.GetDamagedRecordCount())
+}
+
+func TestSlotsAreAligned(t *testing.T) {
+	require.EqualValues(t, 128, unsafe.Sizeof(slot{}))
+	require.Zero(t, unsafe.Offsetof(savedCounts{}.slots)%unsafe.Sizeof(slot{}))
 }
 
 func TestOnlyAReportOfAdoptedCountsHasAPreviousSequence(t *testing.T) {

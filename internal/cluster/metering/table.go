@@ -23,6 +23,10 @@ func (c *Counts) Add(other Counts) {
 	c.SentBytes += other.SentBytes
 }
 
+func (c *Counts) subtract(other Counts) {
+	c.Add(Counts{-other.ReadCount, -other.WriteCount, -other.ListCount, -other.ReceivedBytes, -other.SentBytes})
+}
+
 func (c *Counts) sumRequests() uint64 { return c.ReadCount + c.WriteCount + c.ListCount }
 
 // Row is one tenant's counts.

@@ -69,7 +69,9 @@ func StartAdmitter(base *node.Base, factory promauto.Factory, options Options) (
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "temporary_free_bytes", Help: "Space that is left for slow uploads."},
 		func() float64 { return float64(spools.GetFreeBytes()) })
-	a.startMeter(options.RuntimeDirectory)
+	if err := a.startMeter(options.RuntimeDirectory); err != nil {
+		return nil, err
+	}
 	base.Go(a.adminLog.logRepeats)
 	base.Go(a.shareLimitsContinually)
 	base.Go(func(ctx context.Context) { a.rateLimits.SweepContinually(ctx, a.Directory) })

@@ -2,6 +2,7 @@ package inflight
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/metering"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	finalReportTimeout = 3 * time.Second
 )
 
-func (a *Admitter) startMeter(runtimeDirectory string) {
+func (a *Admitter) startMeter(runtimeDirectory string) error {
 	a.meter = metering.NewMeter(a.Incarnation, func(ctx context.Context, report *wire.RequestReport) error {
 		layout, err := routing.CallLeader(ctx, a.Router, clustermap.RootGroupID, wire.ReportRequests, report, reportTimeout)
 		if len(layout.GetCells()) > 0 {
@@ -28,13 +30,17 @@ func (a *Admitter) startMeter(runtimeDirectory string) {
 	})
 	if runtimeDirectory != "" {
 		name := fmt.Sprintf("request-counts-%s-%d", a.Identity.ClusterID, a.Identity.NodeID)
-		if err := a.meter.KeepInFile(filepath.Join(runtimeDirectory, name)); err != nil {
+		if err := a.meter.KeepInFile(filepath.Join(runtimeDirectory, name)); errors.Is(err, fileutil.ErrInUse) {
+			// Counts beside that process would be lost at a kill, and would make its file look like an old copy.
+			return fmt.Errorf("%w; end that process first, or set another $RUNTIME_DIRECTORY", err)
+		} else if err != nil {
 			a.Logger.Warn("a crash of this gateway will lose its latest request counts", "error", err)
 		} else if count := a.meter.GetDamagedRecordCount(); count > 0 {
 			a.Logger.Warn("discarded damaged request counts of an earlier process", "directory", runtimeDirectory, "record_count", count)
 		}
 	}
 	a.Go(a.meter.ReportContinually)
+	return nil
 }
 
 // FlushRequestCounts reports the remaining counts of a gateway that serves no more requests.

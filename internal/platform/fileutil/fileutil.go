@@ -22,11 +22,14 @@ func Lock(path string) (unlock func(), err error) {
 	return func() { _ = file.Close() }, nil
 }
 
+// ErrInUse means that another process has locked a file.
+var ErrInUse = errors.New("in use by another process")
+
 // OpenExclusive opens or creates the file at path with an exclusive advisory lock, and fails if another has the lock.
 func OpenExclusive(path string) (*os.File, error) {
 	file, err := openLocked(path, syscall.LOCK_EX|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, fmt.Errorf("%s is in use by another process", path)
+		return nil, fmt.Errorf("%s is %w", path, ErrInUse)
 	}
 	return file, err
 }

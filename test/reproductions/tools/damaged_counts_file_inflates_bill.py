@@ -8,7 +8,7 @@ import tempfile
 
 from cluster import Cluster, assert_behavior, flip_bit, require_setup, run_scenario, wait_until
 
-READ_COUNT_OFFSET = 64 + 64 + 16  # in the slot of the first tenant
+READ_COUNT_OFFSET = 256 + 128 + 8  # in the slot of the first tenant
 
 
 def get_counts(cluster):

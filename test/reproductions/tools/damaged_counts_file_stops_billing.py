@@ -9,8 +9,7 @@ import tempfile
 
 from cluster import Cluster, assert_behavior, require_setup, run_scenario, wait_until
 
-REPORT_SIZE_OFFSET, REPORT_OFFSET, GET_COUNT = 32, 64 + 64 * 65536, 100
-COUNTS_TAG_OFFSET = 13  # after the incarnation, the sequence number, and the tag and size of the counts
+PENDING_SEQUENCE_OFFSET, FIRST_ROW_OFFSET, GET_COUNT = 104, 256 + 128 * 65536, 100
 
 
 def get_read_count(cluster):
@@ -31,7 +30,7 @@ def check_scenario():
                 cluster.client.get_key("key")
                 for name in cluster.control_names:
                     cluster.signal_node(name, signal.SIGSTOP)
-                if wait_until(lambda: any(os.pread(file.fileno(), 8, REPORT_SIZE_OFFSET)), 10):
+                if wait_until(lambda: any(os.pread(file.fileno(), 8, PENDING_SEQUENCE_OFFSET)), 10):
                     return True
                 for name in cluster.control_names:
                     cluster.signal_node(name, signal.SIGCONT)
@@ -40,7 +39,7 @@ def check_scenario():
             require_setup(wait_until(has_pending_report, 60), "the gateway saved no report in 60 s")
             cluster.kill_nodes("g0")
             if os.environ.get("CERTKV_OMIT_TRIGGER") != "1":
-                offset = REPORT_OFFSET + COUNTS_TAG_OFFSET
+                offset = FIRST_ROW_OFFSET
                 os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0x40]), offset)
         for name in cluster.control_names:
             cluster.signal_node(name, signal.SIGCONT)

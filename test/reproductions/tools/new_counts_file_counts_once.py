@@ -13,8 +13,8 @@ from cluster import Cluster, assert_behavior, require_setup, run_scenario, wait_
 
 GET_COUNT = 1  # More would give a report more time to precede the kill.
 ATTEMPT_COUNT = 10
-REPORT_SIZE_OFFSET, ACKNOWLEDGED_INCARNATION_END = 32, 48
-READ_COUNT_OFFSET = 64 + 64 + 16  # in the slot of the first tenant
+REPORT_NUMBER_OFFSET = 88
+READ_COUNT_OFFSET = 256 + 128 + 8  # in the slot of the first tenant
 
 
 def start_gateway(cluster):
@@ -48,7 +48,7 @@ def kill_before_first_report(cluster, path):
         send_gets(cluster)
         cluster.kill_nodes("g0")
         content = path.read_bytes()
-        if content[READ_COUNT_OFFSET] == GET_COUNT and not any(content[REPORT_SIZE_OFFSET:ACKNOWLEDGED_INCARNATION_END]):
+        if content[READ_COUNT_OFFSET] == GET_COUNT and content[REPORT_NUMBER_OFFSET] == 0:
             return content, read_count
     return require_setup(False, f"a report preceded each of {ATTEMPT_COUNT} kills")
 
