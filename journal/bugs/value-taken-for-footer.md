@@ -24,7 +24,20 @@ The scan of a segment looks inside a value only if that value's record is damage
 The first version marked it if a record reached into its last bytes. An independent test showed that this missed a value cut short at its imitated footer, and needed a new file on a full disk.
 That reads up to 64 MiB, which was not timed. `TestRecoveryIgnoresAnImitatedFooterWithoutAnUnsealedFile` fails without it.
 
-**Remaining.** An older segment whose footer 77eb4b2 failed to write is not scanned, because finding it means reading the whole disk. A sealed segment that a disk fault truncates exactly at the end of such a value loses its copies on that node, as if the file had been removed; the node's reconciliation restores them.
+**Older segments of 77eb4b2.** One whose footer it failed to write can be any segment, and was at first not scanned.
+
+| option, compared by reasoning | result |
+|---|---|
+| Scan every segment at the first start | The upgrade of a node would take as long as a read of its disk. |
+| Scan the last 2 MiB for a record that reaches into the footer | A failed write leaves a value without its header, which the next write has replaced. Only a walk from the first record is a proof. |
+| Compact nothing until a background scan has finished | A nearly full disk would free no old garbage for hours after the upgrade. |
+| **Believe the footers, and verify each before it can destroy a record** | Chosen. The scrub verifies the rest, and the file `FOOTERS-VERIFIED` ends it. |
+
+An imitated footer can also list another segment's body, which makes the true copy look like garbage. So a start notes which unverified segments replaced copies of which others, and compaction verifies those too. Such an entry never replaces a large file.
+Until its segment is verified, a hidden body counts as missing on that node. Each older segment costs one more read and hash, within the budget of the compaction or scrub; that was not timed.
+`TestCompactionKeepsTheRecordsThatAnOldImitatedFooterHides` and `TestScrubVerifiesOldFootersOnce` cover both paths. A segment that an earlier release has already compacted away is gone before this one runs.
+
+**Remaining.** A sealed segment that a disk fault truncates exactly at the end of such a value loses its copies on that node, as if the file had been removed; the node's reconciliation restores them.
 
 **Cost.** One creation and one removal of an empty file per 64 MiB segment, without another fsync, and one `stat` per segment at a start. Not measured by itself.
 

@@ -135,14 +135,18 @@ func (s *Store) sealIfPlanned(plan []candidate) error {
 	return nil
 }
 
+func compareFileID(stored entry, target uint32) int { return cmp.Compare(stored.fileID, target) }
+
 func selectFileEntries(entries []entry, fileID uint32) []entry {
-	compareFileID := func(stored entry, target uint32) int { return cmp.Compare(stored.fileID, target) }
 	start, _ := slices.BinarySearchFunc(entries, fileID, compareFileID)
 	end, _ := slices.BinarySearchFunc(entries, fileID+1, compareFileID)
 	return entries[start:end]
 }
 
 func (s *Store) compactSegment(fileID uint32, entries []entry, throttle func(byteCount, bodyCount int) error) error {
+	if err := s.verifyFootersAround(fileID, throttle); err != nil {
+		return err
+	}
 	for len(entries) > 0 {
 		run, byteCount := scanRunLimits.selectRun(entries)
 		entries = entries[len(run):]

@@ -152,7 +152,7 @@ func listDataFiles(t reporter, options Options) (paths []string) {
 	names, err := options.FS.List(options.Directory)
 	requireNoError(t, err)
 	for _, name := range names {
-		if name != lockName && name != reserveName && !strings.HasPrefix(name, markerName) && !strings.HasPrefix(name, spareMarkerPrefix) {
+		if name != lockName && name != reserveName && name != verifiedFootersName && !strings.HasPrefix(name, markerName) && !strings.HasPrefix(name, spareMarkerPrefix) {
 			paths = append(paths, options.FS.PathJoin(options.Directory, name))
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/platform/buffer"
 	"github.com/corvane/certkv/internal/platform/fileutil"
+	"github.com/corvane/certkv/internal/storage/diskqueue"
 )
 
 const (
@@ -109,6 +110,7 @@ func (s *Store) loadDirectory() error {
 	if err := s.markImitatedFooter(names); err != nil {
 		return err
 	}
+	s.oldFooters = newOldFooters(names)
 	var scratch []entry
 	for _, name := range names {
 		if fileID, valid := parseSegmentName(name); valid {
@@ -125,6 +127,7 @@ func (s *Store) loadDirectory() error {
 			return fmt.Errorf("file %s: %w", name, err)
 		}
 	}
+	s.recordVerifiedFooters()
 	s.options.Logger.Info("opened body store", "body_count", s.counters.BodyCount, "disk_bytes", s.counters.DiskBytes, "direct_io", s.directIO)
 	return s.verifyMarkedFiles(names)
 }
@@ -158,6 +161,10 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry, isRetry bool) ([]ent
 	}
 	loaded := &segmentWriter{identity: s.identity.withFileID(fileID), buffered: file, fileBytes: info.Size()}
 	entries, err := s.readFooter(loaded, scratch)
+	isUnverified := err == nil && !isRetry && !s.oldFooters.isComplete
+	if isUnverified {
+		s.oldFooters.unverifiedIDs[fileID] = true
+	}
 	var retainedRanges []byteRange
 	if err != nil && !errors.Is(err, ErrWrongDirectory) {
 		entries, retainedRanges, err = s.recoverSegment(loaded)
@@ -168,7 +175,7 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry, isRetry bool) ([]ent
 	s.updateSegmentUsage(loaded, true)
 	err = s.publishCopies(entries, func(entryIndex int) bool {
 		if !isRetry {
-			return true
+			return !isUnverified || s.admitUnverifiedLocked(entries[entryIndex])
 		}
 		_, found := s.index.getLocation(entries[entryIndex].id)
 		return !found
@@ -282,7 +289,7 @@ func (s *Store) readWholeSegment(loaded *segmentWriter) (content []byte, unreada
 		return nil, nil, err
 	}
 	defer file.Close()
-	if content, _, err = readExtent(file, 0, loaded.fileBytes, s.directIO); err == nil {
+	if content, _, err = readExtent(scheduledFile{file, &s.disk, diskqueue.Background}, 0, loaded.fileBytes, s.directIO); err == nil {
 		return content, nil, nil
 	}
 	content = make([]byte, loaded.fileBytes)

@@ -102,12 +102,25 @@ func (s *Store) readRun(run []entry, visit func([]loadedCopy) error) error {
 // Files that are created during the scan are left to the next one.
 func (s *Store) Scrub(cursor uint32, visit func(ScrubResult) error) error {
 	s.reloadPartialSegments()
+	unverifiedIDs := s.listUnverifiedFooters()
 	s.mutex.RLock()
 	lastFileID := s.lastFileID
 	s.mutex.RUnlock()
 	for cursor <= lastFileID {
 		rangeEnd := min(s.findScrubRangeEnd(cursor), lastFileID)
 		entries := s.collectEntries(func(fileID uint32) bool { return cursor <= fileID && fileID <= rangeEnd })
+		for _, fileID := range unverifiedIDs {
+			if fileID < cursor || fileID > rangeEnd {
+				continue
+			}
+			// The visits between two footers pace their verification.
+			count, _ := slices.BinarySearchFunc(entries, fileID, compareFileID)
+			if err := s.scrubEntries(entries[:count], visit); err != nil {
+				return err
+			}
+			entries = entries[count:]
+			s.scrubFooter(fileID)
+		}
 		if err := s.scrubEntries(entries, visit); err != nil {
 			return err
 		}

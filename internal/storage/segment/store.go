@@ -54,7 +54,8 @@ type Store struct {
 	fileSelection   fileSelection
 	waveMutex       sync.Mutex // held by ReadBatch while it has reads in progress
 	compactionMutex sync.Mutex
-	hasReserve      bool         // guarded by compactionMutex
+	hasReserve      bool // guarded by compactionMutex
+	oldFooters      oldFooters
 	writeBarrier    sync.RWMutex // shared by whatever changes the directory, exclusive in Close
 	commits         commitQueue
 	space           spaceBudget

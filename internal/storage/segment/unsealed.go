@@ -51,18 +51,11 @@ func (s *Store) markImitatedFooter(sortedNames []string) error {
 
 // hasUnlistedRecord reports whether a segment ends like a footer that lacks one of its intact records.
 func (s *Store) hasUnlistedRecord(fileID uint32) bool {
-	listed, hasFooter := s.preloadFooter(formatSegmentName(fileID), nil)
-	info, err := s.options.FS.Stat(s.getPath(formatSegmentName(fileID)))
-	if !hasFooter || err != nil {
+	if _, hasFooter := s.preloadFooter(formatSegmentName(fileID), nil); !hasFooter {
 		return false
 	}
-	newest := &segmentWriter{identity: s.identity.withFileID(fileID), fileBytes: info.Size()}
-	content, _, _ := s.readWholeSegment(newest) // After an error, the scan finds no record.
-	isListed := map[entry]bool{}
-	for _, stored := range listed {
-		isListed[stored] = true
-	}
-	return slices.ContainsFunc(newest.identity.scanRecords(content), func(stored entry) bool { return !isListed[stored] })
+	unlisted, _, _ := s.compareFooter(fileID) // After an error, it finds no record.
+	return len(unlisted) > 0
 }
 
 // isOrphanedUnsealedName reports whether name marks a segment that is absent from sortedNames.
