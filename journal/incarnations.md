@@ -48,7 +48,7 @@ An exit status of its own keeps systemd from restarting the process.
 
 ## Limits
 
-- While a node is down or unreachable, its copy is admitted as that node with an old disk. Copies of nodes of several domains then are rollbacks in several domains.
+- While a node is down or unreachable, its copy is admitted as that node with an old disk. Copies of nodes of several domains would be rollbacks in several domains, so [they need a permission](bugs/copy-replaces-control-nodes.md).
   Storage nodes are refused if their directories are [recognizably old](bugs/kb7-copy-replaces-stopped-nodes.md).
 - Superseded processes of half or more of the control nodes are a copy of the cluster. Either side may be the original, so they exit only [after a minute without a leader](bugs/kb35-replaced-processes-never-exit.md).
   At first two processes were enough for that (simulation seed 80). A peer now names the running successor if most of the client's vector has the known addresses.

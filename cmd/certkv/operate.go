@@ -88,7 +88,7 @@ func newAllowMoveCommand() *cobra.Command {
 	summary := "Let storage nodes of several domains start at new addresses; never for a copy of the cluster"
 	command := newRecoveryCommand("allow-move [NAME...]", summary, cobra.ArbitraryArgs, func(call *adminCall) error {
 		err := call.client.AllowMove(call.ctx, admin.AllowMoveRequest{Nodes: call.arguments, All: isAll})
-		return call.confirm(err, "Each of these storage nodes may start at one new address within 24 hours.")
+		return call.confirm(err, "Each of these storage nodes may start at one new address within 24 hours, or keep the one that it took during a rollback.")
 	})
 	command.Flags().BoolVar(&isAll, "all", false, "every storage node")
 	return command

@@ -124,6 +124,10 @@ func newRoleCommand(role credentials.Role, summary, defaultListenAddress string,
 	if role != credentials.RoleGateway {
 		flags.BoolVar(&config.IsUnmountedAllowed, "allow-unmounted", false, "start although the filesystem that held --data-dir is no longer mounted")
 	}
+	if role == credentials.RoleControl {
+		flags.StringVar(&config.AllowedMoveAddress, "allow-move-to", "",
+			"this node's new host:port, if control nodes of several domains move; never for a copy that can reach the original cluster")
+	}
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	markRequired(command, "credentials")
 	return command

@@ -21,6 +21,7 @@ func TestMovedClusterStartsWithOneEmptyDirectory(t *testing.T) {
 		addresses := []string{c.members[0].config.ListenAddress, reserveAddress(t), reserveAddress(t)}
 		for index, member := range c.members {
 			member.config.ListenAddress, member.config.ControlAddresses = addresses[index], addresses
+			member.config.AllowedMoveAddress = addresses[index]
 		}
 		c.start(c.members...)
 		for index, member := range c.members {

@@ -193,6 +193,7 @@ func TestClusterStartsAfterEveryControlNodeHasMoved(t *testing.T) {
 	addresses := []string{c.members[1].config.ListenAddress, reserveAddress(t), reserveAddress(t)}
 	for index, member := range c.members {
 		member.config.ListenAddress, member.config.ControlAddresses = addresses[index], addresses
+		member.config.AllowedMoveAddress = addresses[index]
 	}
 	c.start(c.members...)
 	c.waitForStatus(func(status api.Status) bool {

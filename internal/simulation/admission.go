@@ -44,7 +44,7 @@ func (f *incarnationFile) ReplaceContent(content []byte) error {
 func (c *controlProcess) openRegistry() bool {
 	registry, err := incarnation.Open(incarnation.Options{
 		Identity: *c.node.getControlIdentity(), Address: c.node.getAddress(), Maps: c.maps, Probe: c.probeAddress, Logger: c.logger,
-		ID: c.incarnation, Now: c.Now, File: &c.node.disk.incarnations,
+		ID: c.incarnation, Now: c.Now, File: &c.node.disk.incarnations, IsMoveAllowed: true,
 	})
 	if err != nil {
 		c.isDead, c.node.process = true, nil

@@ -24,6 +24,6 @@
 - At first, the acceptance also permitted one move of every node. A copy then joined in three domains, and 30 of 30 acknowledged puts were lost with it (`copy_joins_after_accepted_rollback`).
   The acceptance now permits nothing. That alone made two of three moved nodes exit, because it overtook their registrations, which wait 1.75 s for the process at the recorded address.
   So it first waits up to 4 s until every storage node reports. A moved node that arrives later counts against the limit, and a refusal names `allow-move`.
-- **Remainder:** A copy that starts before the acceptance, while the originals are stopped, joins in every domain. The map has no evidence of which addresses are right.
+- **Remainder:** A copy that starts before the acceptance, while the originals are stopped, joins in every domain. The map has no evidence of which addresses are right, so [the acceptance now asks the operator](copy-replaces-control-nodes.md).
 - **Cost:** Nodes whose IP address changes at every start need a DNS name. `cluster up` never changes the addresses of an existing cluster.
 - **Tests:** `TestStorageNodesMoveInOneDomainAtATimeUnlessAllowed`, `TestMovesAreUnlimitedOnlyUntilARollbackIsAccepted`, `TestAcceptanceOfARollbackWaitsForRunningStorageNodes`.

@@ -39,7 +39,11 @@ func (s *scenario) copyNodes(names ...string) (copies []string) {
 		}
 	}
 	for _, name := range copies {
-		s.SetFlags(name, "--control="+strings.Join(seeds, ","))
+		flags := []string{"--control=" + strings.Join(seeds, ",")}
+		if copied := s.GetNode(name); copied.Role == testcluster.Control {
+			flags = append(flags, "--allow-move-to="+copied.Address)
+		}
+		s.SetFlags(name, flags...)
 	}
 	return copies
 }

@@ -61,7 +61,7 @@ func newCluster(t *testing.T, f *fixture, port int) *cluster {
 	for name, address := range addresses {
 		issued, err := authority.Renew(name)
 		require.NoError(t, err)
-		c.configs[name] = node.Config{Credentials: issued, ListenAddress: address, Logger: logger.With("node", name)}
+		c.configs[name] = node.Config{Credentials: issued, ListenAddress: address, AllowedMoveAddress: address, Logger: logger.With("node", name)}
 	}
 	return c
 }

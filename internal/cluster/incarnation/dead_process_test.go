@@ -23,7 +23,8 @@ type memoryCluster struct {
 	maps    *clustermap.Holder
 	running map[string]*Registry // by address
 	// The sign of idStep decides between two incarnations of one number.
-	lastID, idStep uint64
+	lastID, idStep      uint64
+	needsMovePermission bool
 }
 
 type memoryFile struct{ content []byte }
@@ -76,8 +77,9 @@ func (c *memoryCluster) startProcess(nodeID uint32, address string, source *Regi
 	c.lastID += c.idStep
 	node := c.maps.Get().Nodes[nodeID]
 	registry, err := Open(Options{
-		Identity: credentials.Identity{NodeID: nodeID, Name: node.Name, Role: credentials.RoleControl, Domain: node.Domain},
-		Address:  address, ID: c.lastID, File: file, Now: func() time.Time { return c.now }, Maps: c.maps,
+		IsMoveAllowed: !c.needsMovePermission,
+		Identity:      credentials.Identity{NodeID: nodeID, Name: node.Name, Role: credentials.RoleControl, Domain: node.Domain},
+		Address:       address, ID: c.lastID, File: file, Now: func() time.Time { return c.now }, Maps: c.maps,
 		Probe: func(target rpc.Target) ([]byte, error) {
 			if peer := c.running[target.Address]; peer != nil {
 				return peer.BuildGreeting(), nil

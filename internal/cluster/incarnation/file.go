@@ -45,21 +45,21 @@ func (r *Registry) encodeOwner() []byte {
 	return binary.BigEndian.AppendUint32(r.options.Identity.ClusterID[:], r.options.Identity.NodeID)
 }
 
-// loadVector treats a damaged file as an empty disk. The node learns the vector again while it rejoins.
-func (r *Registry) loadVector() (vector, error) {
+// loadGreeting treats a damaged file as an empty disk. The node learns the vector again while it rejoins.
+func (r *Registry) loadGreeting() (*wire.Greeting, error) {
 	if r.options.File == nil {
-		return vector{}, nil
+		return &wire.Greeting{}, nil
 	}
 	path := filepath.Join(r.options.DataDirectory, FileName)
 	content, err := r.options.File.ReadContent()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return vector{}, nil
+		return &wire.Greeting{}, nil
 	case err != nil:
 		return nil, err
 	case len(content) < crc32.Size || binary.BigEndian.Uint32(content) != crc32.ChecksumIEEE(content[crc32.Size:]):
 		r.options.Logger.Warn("ignoring a file with a wrong checksum", "path", path)
-		return vector{}, nil
+		return &wire.Greeting{}, nil
 	}
 	encoded, isOwner := bytes.CutPrefix(content[crc32.Size:], r.encodeOwner())
 	if !isOwner {
@@ -70,7 +70,7 @@ func (r *Registry) loadVector() (vector, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
-	return newVector(saved.ControlNodes), nil
+	return saved, nil
 }
 
 // SaveVector makes the known incarnations of the control nodes durable.
@@ -81,7 +81,16 @@ func (r *Registry) SaveVector() error {
 	if r.options.File == nil || known == r.saved.Load() {
 		return nil
 	}
-	content := slices.Concat(make([]byte, crc32.Size), r.encodeOwner(), encodeGreeting(&wire.Greeting{ControlNodes: known.listIncarnations()}))
+	return r.writeVector(known)
+}
+
+// writeVector requires saveMutex.
+func (r *Registry) writeVector(known *vector) error {
+	greeting := &wire.Greeting{ControlNodes: known.listIncarnations()}
+	if before := r.beforeMove.Load(); before != nil {
+		greeting.ControlNodesBeforeMove = before.listIncarnations()
+	}
+	content := slices.Concat(make([]byte, crc32.Size), r.encodeOwner(), encodeGreeting(greeting))
 	binary.BigEndian.PutUint32(content, crc32.ChecksumIEEE(content[crc32.Size:]))
 	if err := r.options.File.ReplaceContent(content); err != nil {
 		return fmt.Errorf("save the incarnations: %w", err)

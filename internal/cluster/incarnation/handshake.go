@@ -146,6 +146,9 @@ func (r *Registry) admitControlPeer(peer *credentials.Identity, greeting *wire.G
 	if err := r.options.Maps.Get().Authorize(*peer); err != nil {
 		return err
 	}
+	if err := r.checkMoves(greeting.ControlNodes); err != nil {
+		return err
+	}
 	r.mergeIncarnations(greeting.ControlNodes...)
 	incarnation, saved := greeting.Sender.GetId(), *r.saved.Load()
 	if err := r.Authorize(peer, incarnation); err != nil || saved[r.self.NodeId] == r.self && saved[peer.NodeID].GetId() == incarnation {
@@ -157,8 +160,12 @@ func (r *Registry) admitControlPeer(peer *credentials.Identity, greeting *wire.G
 // MergeGreeting implements rpc.Admission. It probes nothing, because that would delay the client's Raft messages.
 func (r *Registry) MergeGreeting(client *credentials.Identity, encoded []byte) error {
 	greeting, err := decodeGreeting(encoded)
-	if err == nil && r.isControlPair(client) {
-		r.mergeIncarnations(greeting.ControlNodes...)
+	if err != nil || !r.isControlPair(client) {
+		return err
 	}
-	return err
+	if err := r.checkMoves(greeting.ControlNodes); err != nil {
+		return err
+	}
+	r.mergeIncarnations(greeting.ControlNodes...)
+	return nil
 }

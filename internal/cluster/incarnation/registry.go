@@ -45,6 +45,8 @@ type Options struct {
 	Identity credentials.Identity
 	// Address is the one that the process advertises.
 	Address string
+	// IsMoveAllowed lets a control node take a new address although a node of another domain has one too.
+	IsMoveAllowed bool
 	// DataDirectory is where a control node saves the incarnations. Empty means nowhere.
 	DataDirectory string
 	Maps          *clustermap.Holder
@@ -76,8 +78,9 @@ type Registry struct {
 	mutex      sync.RWMutex // held exclusively to replace vector
 	onReplaced func(nodeID uint32)
 
-	saved     atomic.Pointer[vector]
-	saveMutex sync.Mutex
+	saved      atomic.Pointer[vector]
+	saveMutex  sync.Mutex
+	beforeMove atomic.Pointer[vector] // see move.go
 }
 
 // vector has the newest known incarnation of each control node. It is immutable.
@@ -113,10 +116,12 @@ func Open(options Options) (*Registry, error) {
 	nodeID := options.Identity.NodeID
 	r := &Registry{options: options, self: &wire.Incarnation{NodeId: nodeID, Id: cmp.Or(options.ID, rand.Uint64()), Address: options.Address}}
 	r.openedAt, r.releaseLog.Interval = options.Now(), releaseLogInterval
-	saved, err := r.loadVector()
+	savedGreeting, err := r.loadGreeting()
 	if err != nil {
 		return nil, err
 	}
+	saved := newVector(savedGreeting.ControlNodes)
+	r.beforeMove.Store(r.selectVectorBeforeMove(savedGreeting))
 	for _, address := range slices.Compact([]string{options.Address, saved[nodeID].GetAddress()}) {
 		if address != "" && options.Identity.Role != credentials.RoleGateway && r.probeNode(nodeID, address) != nil {
 			return nil, NewInUseError(options.Identity.Name, address)
@@ -124,6 +129,7 @@ func Open(options Options) (*Registry, error) {
 	}
 	known := saved.listIncarnations()
 	if r.isControlNode() {
+		r.self.Domain = options.Identity.Domain
 		r.self.Number = saved[nodeID].GetNumber() + 1
 		r.self.AddressNumber = r.self.Number
 		if previous := saved[nodeID]; previous.GetAddress() == options.Address {
@@ -231,7 +237,10 @@ func (r *Registry) isControlPair(peer *credentials.Identity) bool {
 }
 
 // RecordHeartbeat notes that the root leader has accepted a heartbeat of this control process.
-func (r *Registry) RecordHeartbeat() { r.heartbeatAt.Store(new(r.options.Now())) }
+func (r *Registry) RecordHeartbeat() {
+	r.heartbeatAt.Store(new(r.options.Now()))
+	r.completeMove()
+}
 
 // GetHeartbeatTime returns the time of the last RecordHeartbeat, or nil.
 func (r *Registry) GetHeartbeatTime() *time.Time { return r.heartbeatAt.Load() }

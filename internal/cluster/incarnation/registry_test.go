@@ -62,7 +62,7 @@ func (f *fixture) openRegistry(issued *credentials.Node, directory string) (*Reg
 	require.NoError(f.t, err)
 	require.NoError(f.t, listener.Close())
 	return Open(Options{
-		Identity: issued.Identity, Address: listener.Addr().String(), DataDirectory: directory,
+		Identity: issued.Identity, Address: listener.Addr().String(), DataDirectory: directory, IsMoveAllowed: true,
 		Maps: clustermap.NewHolder(), Logger: slog.New(slog.DiscardHandler),
 		Probe: func(target rpc.Target) ([]byte, error) {
 			if _, isUnreachable := f.unreachable.Load(target.Address); isUnreachable {

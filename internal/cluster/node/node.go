@@ -37,6 +37,9 @@ type Config struct {
 	ControlAddresses []string
 	// IsUnmountedAllowed skips the check of RunIfMounted, and makes the map forget the mount point.
 	IsUnmountedAllowed bool
+	// AllowedMoveAddress is an AdvertiseAddress that a control node may take together with nodes of other domains.
+	// It names the address, so that a copied command line permits no other.
+	AllowedMoveAddress string
 	// IncarnationDirectory is where a control node saves its own and its peers' incarnations.
 	IncarnationDirectory string
 	Logger               *slog.Logger
@@ -88,6 +91,7 @@ func Start(config Config, role credentials.Role) (*Base, error) {
 	base.Incarnations, err = incarnation.Open(incarnation.Options{
 		Identity: identity, Address: config.AdvertiseAddress, DataDirectory: config.IncarnationDirectory, Maps: base.Maps,
 		Probe: rpc.NewClient(base.Loop, config.Credentials, config.SourceIP, nil).Probe, Logger: config.Logger,
+		IsMoveAllowed: config.AllowedMoveAddress == config.AdvertiseAddress,
 	})
 	if err != nil {
 		base.Loop.Close()

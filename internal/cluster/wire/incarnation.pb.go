@@ -32,6 +32,8 @@ type Incarnation struct {
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// The number since which the node has had this address.
 	AddressNumber uint64 `protobuf:"varint,5,opt,name=address_number,json=addressNumber,proto3" json:"address_number,omitempty"`
+	// A control node's failure domain, for peers that have no map yet. Release 33871786 leaves it empty.
+	Domain        string `protobuf:"bytes,6,opt,name=domain,proto3" json:"domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *Incarnation) GetAddressNumber() uint64 {
 	return 0
 }
 
+func (x *Incarnation) GetDomain() string {
+	if x != nil {
+		return x.Domain
+	}
+	return ""
+}
+
 // The first frame of a connection in each direction. A client that only probes the server sends an empty one.
 type Greeting struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -115,8 +124,10 @@ type Greeting struct {
 	Incumbent *Incarnation `protobuf:"bytes,5,opt,name=incumbent,proto3" json:"incumbent,omitempty"`
 	// The client may belong to the original of a copied cluster, so it must exit only if it finds no root leader.
 	IsFinalWithoutLeader bool `protobuf:"varint,70,opt,name=is_final_without_leader,json=isFinalWithoutLeader,proto3" json:"is_final_without_leader,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Only in a node's file: control_nodes as of its previous address, until the root leader accepts it at the new one.
+	ControlNodesBeforeMove []*Incarnation `protobuf:"bytes,71,rep,name=control_nodes_before_move,json=controlNodesBeforeMove,proto3" json:"control_nodes_before_move,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -191,24 +202,33 @@ func (x *Greeting) GetIsFinalWithoutLeader() bool {
 	return false
 }
 
+func (x *Greeting) GetControlNodesBeforeMove() []*Incarnation {
+	if x != nil {
+		return x.ControlNodesBeforeMove
+	}
+	return nil
+}
+
 var File_internal_cluster_wire_incarnation_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_incarnation_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/wire/incarnation.proto\x12\x06certkv\"\x8f\x01\n" +
+	"'internal/cluster/wire/incarnation.proto\x12\x06certkv\"\xa7\x01\n" +
 	"\vIncarnation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12%\n" +
-	"\x0eaddress_number\x18\x05 \x01(\x04R\raddressNumber\"\x9f\x02\n" +
+	"\x0eaddress_number\x18\x05 \x01(\x04R\raddressNumber\x12\x16\n" +
+	"\x06domain\x18\x06 \x01(\tR\x06domain\"\xef\x02\n" +
 	"\bGreeting\x12+\n" +
 	"\x06sender\x18\x01 \x01(\v2\x13.certkv.IncarnationR\x06sender\x128\n" +
 	"\rcontrol_nodes\x18\x02 \x03(\v2\x13.certkv.IncarnationR\fcontrolNodes\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12(\n" +
 	"\x10is_refusal_final\x18\x04 \x01(\bR\x0eisRefusalFinal\x121\n" +
 	"\tincumbent\x18\x05 \x01(\v2\x13.certkv.IncarnationR\tincumbent\x125\n" +
-	"\x17is_final_without_leader\x18F \x01(\bR\x14isFinalWithoutLeaderB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\x17is_final_without_leader\x18F \x01(\bR\x14isFinalWithoutLeader\x12N\n" +
+	"\x19control_nodes_before_move\x18G \x03(\v2\x13.certkv.IncarnationR\x16controlNodesBeforeMoveB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_incarnation_proto_rawDescOnce sync.Once
@@ -231,11 +251,12 @@ var file_internal_cluster_wire_incarnation_proto_depIdxs = []int32{
 	0, // 0: certkv.Greeting.sender:type_name -> certkv.Incarnation
 	0, // 1: certkv.Greeting.control_nodes:type_name -> certkv.Incarnation
 	0, // 2: certkv.Greeting.incumbent:type_name -> certkv.Incarnation
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 3: certkv.Greeting.control_nodes_before_move:type_name -> certkv.Incarnation
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_incarnation_proto_init() }

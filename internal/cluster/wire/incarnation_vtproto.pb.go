@@ -31,6 +31,7 @@ func (m *Incarnation) CloneVT() *Incarnation {
 	r.Number = m.Number
 	r.Address = m.Address
 	r.AddressNumber = m.AddressNumber
+	r.Domain = m.Domain
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -58,6 +59,13 @@ func (m *Greeting) CloneVT() *Greeting {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.ControlNodes = tmpContainer
+	}
+	if rhs := m.ControlNodesBeforeMove; rhs != nil {
+		tmpContainer := make([]*Incarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ControlNodesBeforeMove = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -89,6 +97,9 @@ func (this *Incarnation) EqualVT(that *Incarnation) bool {
 		return false
 	}
 	if this.AddressNumber != that.AddressNumber {
+		return false
+	}
+	if this.Domain != that.Domain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -139,6 +150,23 @@ func (this *Greeting) EqualVT(that *Greeting) bool {
 	if this.IsFinalWithoutLeader != that.IsFinalWithoutLeader {
 		return false
 	}
+	if len(this.ControlNodesBeforeMove) != len(that.ControlNodesBeforeMove) {
+		return false
+	}
+	for i, vx := range this.ControlNodesBeforeMove {
+		vy := that.ControlNodesBeforeMove[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Incarnation{}
+			}
+			if q == nil {
+				q = &Incarnation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -178,6 +206,13 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Domain) > 0 {
+		i -= len(m.Domain)
+		copy(dAtA[i:], m.Domain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Domain)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.AddressNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressNumber))
@@ -239,6 +274,20 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ControlNodesBeforeMove) > 0 {
+		for iNdEx := len(m.ControlNodesBeforeMove) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ControlNodesBeforeMove[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if m.IsFinalWithoutLeader {
 		i--
@@ -326,6 +375,10 @@ func (m *Incarnation) SizeVT() (n int) {
 	if m.AddressNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddressNumber))
 	}
+	l = len(m.Domain)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -359,6 +412,12 @@ func (m *Greeting) SizeVT() (n int) {
 	}
 	if m.IsFinalWithoutLeader {
 		n += 3
+	}
+	if len(m.ControlNodesBeforeMove) > 0 {
+		for _, e := range m.ControlNodesBeforeMove {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -500,6 +559,38 @@ func (m *Incarnation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Domain", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Domain = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -737,6 +828,40 @@ func (m *Greeting) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsFinalWithoutLeader = bool(v != 0)
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlNodesBeforeMove", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ControlNodesBeforeMove = append(m.ControlNodesBeforeMove, &Incarnation{})
+			if err := m.ControlNodesBeforeMove[len(m.ControlNodesBeforeMove)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -899,6 +1024,42 @@ func (m *Incarnation) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Domain", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Domain = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1140,6 +1301,40 @@ func (m *Greeting) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsFinalWithoutLeader = bool(v != 0)
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlNodesBeforeMove", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ControlNodesBeforeMove = append(m.ControlNodesBeforeMove, &Incarnation{})
+			if err := m.ControlNodesBeforeMove[len(m.ControlNodesBeforeMove)-1].unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

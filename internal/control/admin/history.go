@@ -87,8 +87,8 @@ func acceptRollback(c *call) (int, any, error) {
 	return http.StatusOK, response, c.propose(&root.Command{Kind: &root.Command_RecordLoss{RecordLoss: loss}})
 }
 
-// waitForStorageNodes lets running nodes register addresses that a restored root group lacks. The acceptance restores
-// the limit on moves, so a later registration can be refused.
+// waitForStorageNodes lets running nodes register addresses that a restored root group lacks, so that one approval covers
+// them. The acceptance restores the limit on moves, so a later registration can be refused.
 func (c *call) waitForStorageNodes() {
 	ctx, cancel := context.WithTimeout(c.Context(), min(registrationTimeout, c.leader.GetRemainingTime()/2))
 	defer cancel()

@@ -57,7 +57,7 @@ func (c *call) checkCommand(command *root.Command) error {
 // an epoch, and restored disks would overtake the newest ones.
 func isRecoveryCommand(command *root.Command, current *clustermap.Map) bool {
 	if current.CheckHistory() != nil {
-		return command.GetRecordLoss() != nil
+		return command.GetRecordLoss() != nil || command.GetUpdateNodes().GetAllowsMove()
 	}
 	nodes := command.GetUpdateNodes()
 	isInService := func(nodeID uint32) bool { return !current.Nodes[nodeID].GetIsInMaintenance() }

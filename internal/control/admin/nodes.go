@@ -97,7 +97,10 @@ func allowMove(c *call) (int, any, error) {
 			c.state.Map.Settings.GetFeatureLevel())
 	}
 	if !c.canRevokeTokens() { // A repetition would take an epoch, and restored disks could overtake the newest ones.
-		isAllowed := func(nodeID uint32) bool { return c.state.Map.Nodes[nodeID].MoveAllowedUntilMs > c.state.Header.ClockMs }
+		isAllowed := func(nodeID uint32) bool {
+			node := c.state.Map.Nodes[nodeID]
+			return node.MoveAllowedUntilMs > c.state.Header.ClockMs && (node.MovedMs == 0 || !c.state.AwaitsMoveApprovals())
+		}
 		nodeIDs = slices.DeleteFunc(nodeIDs, isAllowed)
 		if len(nodeIDs) == 0 {
 			return http.StatusNoContent, nil, nil

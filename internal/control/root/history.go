@@ -62,7 +62,7 @@ func (t *transaction) acceptLostEntries(loss *RecordLoss) {
 			t.restartGroupHistory(groupID)
 		}
 	}
-	if loss.IsRootLossAccepted {
+	if loss.IsRootLossAccepted && t.CheckMoves() == nil { // Otherwise the mismatch awaits accept-rollback.
 		t.restartHistory()
 	}
 }
@@ -81,6 +81,12 @@ func (t *transaction) checkMismatch(command *Command) error {
 	switch command.Kind.(type) {
 	case *Command_RegisterNode, *Command_SetNodeState, *Command_CheckHistory, *Command_RecordGaps:
 		return nil
+	}
+	if command.GetUpdateNodes().GetAllowsMove() && t.AwaitsMoveApprovals() {
+		return nil
+	}
+	if loss := command.GetRecordLoss(); loss.GetIsRootLossAccepted() && len(loss.NodeIds) == 0 { // A group that has lost its quorum cannot refuse its loss entry.
+		return t.CheckMoves()
 	}
 	if err := t.Map.CheckHistory(); err != nil && !command.GetRecordLoss().GetIsRootLossAccepted() {
 		return Refuse(ReasonConflict, "%v", err)

@@ -92,7 +92,7 @@ func (t *transaction) updateNodes(command *UpdateNodes) error {
 		assignIfSet(&node.IsInMaintenance, command.IsInMaintenance)
 		assignIfSet(&node.CellId, command.CellId)
 		if command.AllowsMove {
-			node.MoveAllowedUntilMs = t.Header.ClockMs + movePeriod.Milliseconds()
+			t.allowMove(node)
 		}
 	}
 	return nil

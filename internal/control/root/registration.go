@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/release"
@@ -30,7 +31,9 @@ func (t *transaction) applyRegistration(command *Command) error {
 		return t.registerNode(request)
 	}
 	isAllowed := t.Header.ClockMs < current.MoveAllowedUntilMs
-	if other := t.findMovedNodeOutside(current.Domain); other != nil && !isAllowed {
+	// A contradicted history may lack earlier moves. It acknowledges no put, and CheckMoves precedes its acceptance.
+	isLimited := !isAllowed && !t.AwaitsMoveApprovals()
+	if other := t.findMovedNodeOutside(current.Domain); other != nil && isLimited {
 		return t.refuseMove(current, other)
 	}
 	if err := t.registerNode(request); err != nil {
@@ -52,8 +55,7 @@ func (t *transaction) mayBeCopy(current, request *wire.Node, directoryEpoch uint
 		return false
 	}
 	if t.HasFeatureLevel(release.FeatureLevel3) {
-		// A contradicted history acknowledges no put, and may lack earlier moves.
-		return current.Role == wire.Role_ROLE_STORAGE && len(t.Map.PlacementGroups) > 0 && t.Map.CheckHistory() == nil
+		return current.Role == wire.Role_ROLE_STORAGE && len(t.Map.PlacementGroups) > 0
 	}
 	return directoryEpoch != 0 && t.isOldDirectory(current, directoryEpoch)
 }
@@ -79,12 +81,52 @@ func (t *transaction) isOldDirectory(current *wire.Node, directoryEpoch uint64) 
 }
 
 func (t *transaction) findMovedNodeOutside(domain string) *wire.Node {
-	for _, nodeID := range slices.Sorted(maps.Keys(t.Map.Nodes)) {
-		node := t.Map.Nodes[nodeID]
-		isRecent := node.MovedMs != 0 && t.Header.ClockMs-node.MovedMs < movePeriod.Milliseconds()
-		if isRecent && node.Domain != domain && node.State != wire.NodeState_NODE_STATE_REMOVED {
+	for _, node := range t.listMovedNodes(t.Header.ClockMs) {
+		if node.Domain != domain {
 			return node
 		}
 	}
 	return nil
+}
+
+// listMovedNodes returns the nodes that have taken a new address without permission. In a contradicted history
+// that does not expire, because it may await its acceptance for longer than movePeriod.
+func (s *State) listMovedNodes(clockMs int64) (moved []*wire.Node) {
+	for _, nodeID := range slices.Sorted(maps.Keys(s.Map.Nodes)) {
+		node := s.Map.Nodes[nodeID]
+		isCounted := clockMs-node.MovedMs < movePeriod.Milliseconds() || s.AwaitsMoveApprovals()
+		if node.MovedMs != 0 && isCounted && node.State != wire.NodeState_NODE_STATE_REMOVED {
+			moved = append(moved, node)
+		}
+	}
+	return moved
+}
+
+// AwaitsMoveApprovals reports whether storage nodes move without a limit, and an operator approves that afterwards.
+func (s *State) AwaitsMoveApprovals() bool {
+	return s.HasFeatureLevel(release.FeatureLevel3) && s.Map.CheckHistory() != nil
+}
+
+// CheckMoves refuses to accept a contradicted history while it has unapproved new addresses in several domains.
+func (s *State) CheckMoves() error {
+	moved := s.listMovedNodes(s.Header.ClockMs)
+	if !s.AwaitsMoveApprovals() || !slices.ContainsFunc(moved, func(node *wire.Node) bool { return node.Domain != moved[0].Domain }) {
+		return nil
+	}
+	var names, addresses []string
+	for _, node := range moved {
+		names, addresses = append(names, node.Name), append(addresses, node.Name+" at "+node.Address)
+	}
+	return Refuse(ReasonConflict, "storage nodes of several domains have new addresses (%s), so they may belong to a copy of the cluster; "+
+		"stop any copy and start the originals, and once these addresses are right, run `certkv node allow-move %s`",
+		strings.Join(addresses, ", "), strings.Join(names, " "))
+}
+
+// allowMove approves a node's last move if that awaits approval, and otherwise permits its next one.
+func (t *transaction) allowMove(node *wire.Node) {
+	if t.AwaitsMoveApprovals() && node.MovedMs != 0 {
+		node.MovedMs = 0
+	} else {
+		node.MoveAllowedUntilMs = t.Header.ClockMs + movePeriod.Milliseconds()
+	}
 }

@@ -96,6 +96,12 @@ func TestMovesAreUnlimitedOnlyUntilARollbackIsAccepted(t *testing.T) {
 	}
 	f.apply(&Command_CheckHistory{&CheckHistory{NodeId: 11, Point: &wire.HistoryPoint{Epoch: 1000, BranchId: 2}}})
 	registerMovedNodes(11, 12)
+	f.clockMs += movePeriod.Milliseconds() + 1
+	acceptance := &Command{Kind: &Command_RecordLoss{&RecordLoss{IsRootLossAccepted: true}}}
+	require.ErrorContains(t, f.applyEntry(acceptance)[0], "certkv node allow-move", "they may belong to a copy")
+	f.apply(&Command_RecordLoss{&RecordLoss{NodeIds: []uint32{1}, IsRootLossAccepted: true}})
+	require.Error(t, f.getState().Map.CheckHistory(), "a declared loss approves no move")
+	f.apply(&Command_UpdateNodes{&UpdateNodes{NodeIds: []uint32{11, 12}, AllowsMove: true}})
 	f.apply(&Command_RecordLoss{&RecordLoss{IsRootLossAccepted: true}})
 	require.Equal(t, "moved", f.getState().Map.Nodes[12].Address)
 

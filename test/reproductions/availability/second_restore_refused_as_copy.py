@@ -25,7 +25,7 @@ def restore_node(cluster, name, is_moved):
     cluster.restore_data_directory(name, "backup")
     if is_moved:
         cluster.moved_names += (name,)
-    cluster.start_nodes(name, flags=("--control", ",".join(map(cluster.get_address, cluster.control_names))))
+    cluster.start_nodes(name, flags=("--allow-move-to", cluster.get_address(name), "--control", ",".join(map(cluster.get_address, cluster.control_names))))
     time.sleep(4)
 
 
