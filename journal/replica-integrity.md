@@ -127,6 +127,17 @@ Each open of a table now compares its size with the MANIFEST's. Each read is ver
 Log entries have [their own checksums](entry-checksums.md). What remains is a fault of memory or a processor between an entry and its table, and a bug. A checksum in each head would miss a damaged key and every cache of a gateway,
 so the fault model requires memory with ECC instead.
 
+A later attempt to close that case built nothing. By reasoning, each design that is free for a get leaves a part of it:
+
+| option | what it misses or costs |
+|---|---|
+| Replicas compare a hash of each entry's batch | It ends at the batch. The record then waits in the memtable and the head cache, which is nearly all of its time in memory. |
+| A checksum of key and head in each record | A flipped key makes the head absent, or brings back its predecessor with a valid checksum. Each head grows, and each get hashes it. |
+| Each flush compares a sum of its table with that of the batches | It shortens 6 hours to one flush, but Pebble drops shadowed records in a flush, and the caches remain. |
+| The voters that confirm a get's term also return a hash of its heads | It is complete, and `lookUpDiverged` has the logic. Every get then costs a second lookup and waits for a follower's apply, and followers need the leader's cache. |
+
+So the case is fixable, at a price on every get, and stays open.
+
 ## The mechanism
 
 [docs/design/replica-integrity.md](../docs/design/replica-integrity.md) has this.
