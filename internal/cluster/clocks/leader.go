@@ -63,6 +63,7 @@ type Leader struct {
 	// ones cannot add up.
 	anchorOffsetMs, anchorElapsedMs int64
 	outage
+	checksum uint64
 }
 
 // NewLeader returns the clock of one group on node.
@@ -71,8 +72,10 @@ func NewLeader(node *Node, members Members) *Leader { return &Leader{node: node,
 // Update reports false without recent samples of a quorum, and then sets only ElapsedMs.
 func (l *Leader) Update(input Input) (_ Reading, ok bool) {
 	pauseCount, localStepMs := l.node.recordReading(input.Local)
-	l.input, l.reading = input, Reading{ElapsedMs: l.startElapsedMs + input.Now.Sub(l.startedAt).Milliseconds()}
-	if l.term != input.Term || l.reading.ElapsedMs < input.CommittedElapsedMs {
+	defer l.updateChecksum()
+	l.input = input
+	l.reading = Reading{ElapsedMs: l.computeElapsedMs()}
+	if l.term != input.Term || l.reading.ElapsedMs < input.CommittedElapsedMs || l.IsDamaged() {
 		l.term, l.startedAt, l.startElapsedMs = input.Term, input.Now, input.CommittedElapsedMs
 		l.accepted, l.reading.ElapsedMs = input.CommittedClock.CloneVT(), input.CommittedElapsedMs
 		l.startOutage(pauseCount)
@@ -122,6 +125,10 @@ func (l *Leader) setReading(lowerMs, upperMs int64) {
 	l.reading.NowMs = min(acceptedMs, voterUpperMs, max(lowerMs, acceptedMs-MaxSkewMs))
 	l.reading.LatestMs = max(acceptedMs, upperMs, l.input.CommittedTimeMs)
 	l.reading.OutageCount = l.accepted.OutageCount
+}
+
+func (l *Leader) computeElapsedMs() int64 {
+	return l.startElapsedMs + l.input.Now.Sub(l.startedAt).Milliseconds()
 }
 
 func (l *Leader) getAcceptedMs() int64 { return l.reading.ElapsedMs + l.accepted.GetOffsetMs() }

@@ -90,6 +90,7 @@ func (l *Leader) isSmallStep(stepMs int64) bool {
 // ReviewStep accepts a pending step that has lasted, and returns its size or 0. The caller repeats it regularly.
 // A group that isUnused has no key to protect, and may have been created under wrong clocks, so it accepts any step.
 func (l *Leader) ReviewStep(isUnused bool) (acceptedStepMs int64) {
+	defer l.updateChecksum()
 	l.recordWrongClocks()
 	step := l.accepted.PendingStep
 	if step == nil || l.awaitingSinceMs != 0 {
@@ -172,6 +173,7 @@ func (l *Leader) acceptStep() (stepMs int64) {
 
 // ConfirmTime accepts the voters' time if it is near an operator's timeMs, and returns the size of that step.
 func (l *Leader) ConfirmTime(timeMs int64) (acceptedStepMs int64, err error) {
+	defer l.updateChecksum()
 	medianMs := l.getAcceptedMs() + l.accepted.PendingStep.GetSizeMs()
 	if l.isOutageUnknown() {
 		medianMs = l.input.LowerMs

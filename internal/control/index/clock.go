@@ -42,7 +42,7 @@ func (c *groupClock) ListGateways() (nodeIDs []uint32) {
 // updateLocked sets ElapsedMs even if it fails.
 func (c *groupClock) updateLocked() (clocks.Reading, error) {
 	g, options := c.group, &c.group.service.options
-	input := clocks.Input{SampledAt: options.Runtime.Now(), CountsOutages: options.Maps.Get().HasFeatureLevel(release.FeatureLevel3)}
+	input := clocks.Input{SampledAt: options.ReadLocalClocks().Now, CountsOutages: options.Maps.Get().HasFeatureLevel(release.FeatureLevel3)}
 	input.LowerMs, input.UpperMs, input.HasSamples = g.replica.MedianTime()
 	status, err := g.checkLeadership()
 	committed := g.machine.GetSummary()
@@ -51,6 +51,12 @@ func (c *groupClock) updateLocked() (clocks.Reading, error) {
 		return clocks.Reading{ElapsedMs: input.CommittedElapsedMs}, err
 	}
 	input.Local, input.Term, input.CommittedClock = options.ReadLocalClocks(), status.Term, committed.AcceptedClock
+	if !input.AreReadingsConsistent() { // A stall lasts, and a flipped bit does not.
+		input.Local = options.ReadLocalClocks()
+	}
+	if c.leader.IsDamaged() {
+		options.Logger.Error("the state of the group's clock has changed in memory; check this node's memory", "group_id", g.id)
+	}
 	reading, ok := c.leader.Update(input)
 	if !ok {
 		return reading, rpc.Errorf(rpc.CodeUnavailable, "leader of group %d has no recent clock samples from a quorum", g.id)
@@ -89,12 +95,16 @@ func (g *group) stampEntry(entry *wire.IndexEntry, hasTTL bool) error {
 		lagMs = g.replica.GetMedianLagMs()
 	}
 	reading, err := g.clock.updateLocked()
-	if err != nil {
-		entry.ElapsedMs = reading.ElapsedMs
-		return err
+	if entry.ElapsedMs = reading.ElapsedMs; err == nil {
+		g.clock.leader.StampEntry(entry, hasTTL, lagMs)
 	}
-	g.clock.leader.StampEntry(entry, hasTTL, lagMs)
-	return nil
+	if g.service.options.Maps.Get().HasFeatureLevel(release.FeatureLevel3) {
+		entry.TimeChecksum = entry.ComputeTimeChecksum()
+		if err == nil && !g.clock.leader.VerifyTimes(entry) {
+			entry.TimeChecksum = ^entry.TimeChecksum // Apply refuses the entry, as it does after later damage.
+		}
+	}
+	return err
 }
 
 // maintainClock accepts a step that has lasted, and commits the time of an idle group.
@@ -155,4 +165,13 @@ func (g *group) reportClocks() *wire.ClockReport {
 		return nil
 	}
 	return g.clock.leader.BuildReport(g.maintainer.hasUndecidedKey.Load())
+}
+
+// convertResult returns what the proposer of an entry gets for the result of its proposal.
+func (g *group) convertResult(result any, err error) (any, error) {
+	if _, isDamaged := result.(state.DamagedTimes); isDamaged {
+		g.service.options.Logger.Error("an entry's times changed before its proposal; check this node's memory", "group_id", g.id)
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "the entry's times were damaged in the leader of group %d; check that node's memory", g.id)
+	}
+	return result, classifyError(err)
 }

@@ -97,7 +97,7 @@ func (g *group) proposeCommands(entry *wire.IndexEntry, hasTTL bool, done func(r
 			entry.FingerprintKey = g.service.options.Verifier.DeriveFingerprintKey()
 		}
 	}
-	g.replica.Propose(state.EncodeEntry(entry), func(result any, err error) { done(result, classifyError(err)) })
+	g.replica.Propose(state.EncodeEntry(entry), func(result any, err error) { done(g.convertResult(result, err)) })
 }
 
 // attachPreviousHeads reads the heads of the entry's keys once, so that the replicas need not read them

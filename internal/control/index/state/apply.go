@@ -14,8 +14,12 @@ import (
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
+// DamagedTimes is the result of an entry whose times do not match their checksum. Every replica has the same bytes, and
+// applies it as an empty entry.
+type DamagedTimes struct{}
+
 // Apply implements consensus.StateMachine. The result is a []Outcome for commands, a
-// *wire.StepMoveResponse for a move step, a *wire.RepairGroupResponse for a repair, and otherwise nil.
+// *wire.StepMoveResponse for a move step, a *wire.RepairGroupResponse for a repair, DamagedTimes, or nil.
 func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any, err error) {
 	decoded, err := m.decoder.decodeEntry(logged.Data)
 	if err != nil {
@@ -32,6 +36,8 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	m.next.EpochFloor = max(m.next.EpochFloor, entry.EpochFloor)
 	m.Tenants.markDeleted(entry.DeletedTenantIds)
 	switch {
+	case decoded.hasDamagedTimes:
+		result = DamagedTimes{}
 	case len(decoded.commands) > 0:
 		result, err = m.applyCommands(decoded)
 	case len(entry.SweepKeys)+len(entry.SweepRecords) > 0:

@@ -20,7 +20,7 @@ func (m *Machine) applyTime(entry *wire.IndexEntry) error {
 		m.next.TimeMs, m.next.rescanIndex = entry.TimeMs, m.next.AppliedIndex
 	}
 	m.next.TimeMs = max(m.next.TimeMs, entry.TimeMs)
-	m.next.stampedElapsedMs = max(m.next.stampedElapsedMs, entry.ElapsedMs)
+	m.next.stampedElapsed = newRedundantTime(max(m.next.stampedElapsed.getMs(), entry.ElapsedMs))
 	if entry.AcceptedClock != nil {
 		m.next.AcceptedClock = entry.AcceptedClock
 		encoded, err := entry.AcceptedClock.MarshalVT()

@@ -13,6 +13,8 @@ import (
 type decodedEntry struct {
 	*wire.IndexEntry
 	commands []command
+	// hasDamagedTimes reports a checksum mismatch. The entry is then empty.
+	hasDamagedTimes bool
 }
 
 func (e decodedEntry) iterateMutations(yield func(*wire.Mutation) bool) {
@@ -71,6 +73,9 @@ func (d *entryDecoder) decodeEntry(data []byte) (decodedEntry, error) {
 	d.logged, d.writes, d.heads = entry.Commands, entry.Writes, entry.PreviousHeads
 	if err != nil {
 		return entry, err
+	}
+	if entry.HasDamagedTimes() {
+		return decodedEntry{IndexEntry: &wire.IndexEntry{}, hasDamagedTimes: true}, nil
 	}
 	err = cmp.Or(wire.CheckKnown(entry.IndexEntry), release.CheckEntryFeatureLevel(entry.FeatureLevel),
 		wire.CheckKnownHeads(entry.MoveStep.GetChunk().GetHeads()...))

@@ -47,9 +47,9 @@ type Summary struct {
 	resultCounts *resultCounts
 	KeyCount     uint64
 	boundaries   [2]boundaryUsage
-	// stampedElapsedMs is the highest elapsed_ms of an entry.
-	stampedElapsedMs int64
-	AcceptedClock    *wire.AcceptedClock // immutable, or nil
+	// stampedElapsed is the highest elapsed_ms of an entry.
+	stampedElapsed redundantTime
+	AcceptedClock  *wire.AcceptedClock // immutable, or nil
 	// rescanIndex is the last entry since Restore after which expired heads may lie below the sweeper's cursors.
 	rescanIndex uint64
 	// rewoundFromMs is the highest group time that has gone back at feature level 3.
@@ -61,7 +61,7 @@ type Summary struct {
 
 // GetElapsedMs returns the time of deadlines and retention. Format 1 used group time for them, so elapsed time
 // continues from there.
-func (s *Summary) GetElapsedMs() int64 { return cmp.Or(s.stampedElapsedMs, s.TimeMs) }
+func (s *Summary) GetElapsedMs() int64 { return cmp.Or(s.stampedElapsed.getMs(), s.TimeMs) }
 
 // GetOwnedSpans returns no span while the group is suspended.
 func (s *Summary) GetOwnedSpans() keyspan.Set {
@@ -193,7 +193,7 @@ func (m *Machine) loadJournalRecord(key, value []byte) error {
 	m.next.lastVersion = binary.LittleEndian.Uint64(value[8:])
 	m.next.EpochFloor = binary.LittleEndian.Uint64(value[16:])
 	if optionalSize != 0 {
-		m.next.stampedElapsedMs = int64(binary.LittleEndian.Uint64(value[CountersSize:]))
+		m.next.stampedElapsed = newRedundantTime(int64(binary.LittleEndian.Uint64(value[CountersSize:])))
 	}
 	return m.Tenants.loadRows(value[CountersSize+optionalSize:])
 }
@@ -204,8 +204,8 @@ func (m *Machine) writeJournalRecord() {
 	value := binary.LittleEndian.AppendUint64(m.valueBuffer[:0], uint64(m.next.TimeMs))
 	value = binary.LittleEndian.AppendUint64(value, m.next.lastVersion)
 	value = binary.LittleEndian.AppendUint64(value, m.next.EpochFloor)
-	if m.next.stampedElapsedMs != 0 { // An entry of format 1 must give the same bytes in every release.
-		value = binary.LittleEndian.AppendUint64(value, uint64(m.next.stampedElapsedMs))
+	if elapsedMs := m.next.stampedElapsed.getMs(); elapsedMs != 0 { // An entry of format 1 must give the same bytes in every release.
+		value = binary.LittleEndian.AppendUint64(value, uint64(elapsedMs))
 	}
 	value, isCheckpoint := m.Tenants.appendJournalRows(value)
 	key := store.AppendNumberedKey(m.keyBuffer[:0], store.JournalPrefix, m.next.AppliedIndex)
