@@ -48,6 +48,9 @@ Each file records one design decision: the problem, every option with its number
 - [clock-outages](clock-outages.md): one rule for the time without a leader
 - [clock-package](clock-package.md): one package for clocks, and the limit of a week
 - [stopped-clocks](stopped-clocks.md): suspended machines and paused virtual machines
+- [time-checksums](time-checksums.md): flipped bits in a leader's times
+- [clock-drift](clock-drift.md): which slow errors of the control clocks can be detected
+- [pause-checks](pause-checks.md): pauses that overlap an outage, or include a leader
 - [write-deadlines](write-deadlines.md): refusing old requests and old names
 
 ## The root group and placement

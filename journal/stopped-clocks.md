@@ -57,6 +57,7 @@ and `Execute` named the term of the gateway's sample, because a write can reach 
 With it, `known_wrong_gateway_confirms_clock_step` expired a key early and `admin_change_applies_twice` failed its set-up twice; neither was traced. 22 of 200 simulation seeds failed until d6cf7ea0 let simulated gateways sample the uptimes.
 
 A pause of the gateway together with a leader that nobody can replace changes no term, and is open too (`paused_gateway_and_leader_apply_old_put`). A running follower's clock could show it.
+[pause-checks.md](pause-checks.md) has the later fix of both.
 
 ## Every use of elapsed time
 

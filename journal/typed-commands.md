@@ -51,6 +51,7 @@ What one flipped bit in those additions does. Only the last row was tested.
 
 No check was added for the times. They are encoded microseconds after they are read, and a checksum taken at the reading would miss a flip in the leader's clock state, which stays in memory for a whole term.
 Followers could refuse a time far from their own clocks, but wall clocks would then decide whether a group accepts entries.
+[time-checksums.md](time-checksums.md) has the later fix.
 
 ## One apply path
 

@@ -1,0 +1,55 @@
+# Pauses that overlap an outage, or include a leader
+
+## Problem
+
+A gateway learned of its virtual machine's pause from a group's elapsed time or the root leader's uptime ([stopped-clocks.md](stopped-clocks.md)). Either can stand still too:
+
+| case | script or test |
+|---|---|
+| The group has no leader during the gateway's pause. | `paused_gateway_misses_control_outage` |
+| The leader is paused with the gateway, and nobody can replace it. | `paused_gateway_and_leader_apply_old_put` |
+| The root leader is paused with an admin change in its socket. | `TestAdminAttemptExpiresByTheUptimeOfAnotherVoter` |
+
+## Options
+
+The chosen ones were built, and so was the last that lost. The others were reasoned.
+
+| option | verdict |
+|---|---|
+| Count the outage, as the voters' wall clocks measure it, into elapsed time | Wrong clocks would then end TTLs and stored results. |
+| Refuse every write that arrived before an outage | It measures nothing, but every election would fail the writes in progress. |
+| The leader compares the voters' wall clocks with the gateway's extrapolation | Every step of a clock would fail requests. |
+| A follower that has lost its leader forces a new term | Too late: the resumed leader appends the write before it hears from anybody, has the longest log, and commits it in the next term. |
+| The leader then truncates its own uncommitted entries | Probably safe, but Raft's library has no such operation. |
+| Storage nodes put their uptimes into receipts | Free for puts, and it would close the remaining gap for them. Deletes have no receipts. |
+| Read the uptimes of a majority before every batch of writes | It closes every gap but a paused majority, for a round trip per write. |
+| **The same, but only when the leader says that elapsed time is no proof** | No round trip while the term holds and the group has a spare voter. |
+| Admin: refuse a change once one with a later time request has started | It needs no clock, but concurrent changes would keep refusing each other. |
+| Admin: hold later changes until the gateway confirms the earlier one | It keeps the order, but not the limit of 9 s, and a dead gateway delays every change. |
+| Admin: the gateway waits for a majority's uptimes | After a rollback or `declare-lost` its map names the wrong voters, which would block the recovery commands. |
+| Admin: the root leader fetches a majority's uptimes for the time request, and again for the change | Two more round trips. The time request then waits for the followers, so `admin_retry_revives_revoked_token` could no longer place its partition. |
+| **Admin: the gateway converts the deadline with its regular samples, and the leader checks it with a majority** | One more round trip between control nodes. A voter without a sample from the last 15 s is not checked, so a wrong map blocks nothing. |
+
+## How it differs from the attempt that was undone
+
+ae86c7f8 made a new term an unknown source, so *every* request, also a get, waited for the *root* group's replicas after each election. Now only writes without a client's deadline wait,
+and only for the voters of their own group, which the leader names. Nothing here reaches `clocks.Leader`, so the evidence on expiry is unchanged.
+
+## What failed
+
+- The first version kept a group's voters until a response replaced them. After `declare-lost` most of them were dead, so the survey failed and no write was sent that could have brought the new list.
+  7 of the first 50 simulation seeds failed, at least one of them for the next reason instead. A failed survey now drops the list.
+- Simulated nodes reported no wall clock with their uptimes, and simulated gateways took no regular samples. So each restart left a gap, which the first write found, long after.
+  Gateways now sample the uptimes with each report of their clock, which also follows every failed call, and the simulation runs that code.
+
+## Cost
+
+A write without a deadline takes one more mutex and map lookup in the gateway, and a batch has a few more bytes. Throughput was not measured.
+The first such write after an election is refused once, and repeated after one survey. Voters that restart with stepped wall clocks cost the waiting writes a 503, because a pause gives the gateway the same replies.
+
+## What remains
+
+A paused majority commits without any running voter (`paused_gateway_and_majority_apply_old_put`). A leader notices a failed voter only after up to 3 s, so a pause that starts by then is not checked either (`follower_stops_during_pause_applies_old_put`, which an independent test reproduced in 3 of 3 runs).
+Only a round trip before every write would close that. Restarted voters whose wall clocks are behind by the length of the pause hide it too.
+A pause between the root leader's check and its proposal delays the change like SIGSTOP does. Names are resolved before the check.
+An admin change is not checked against a voter that its gateway cannot reach.
