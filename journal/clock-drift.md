@@ -12,7 +12,8 @@ A group follows its voters' clocks by 1 ms per second, and by small steps, even 
 | They start behind, and only storage nodes ran through. | No: those nodes' uptimes have measured the outage. It stays open. |
 | Small steps add up over several elections, faster than any drift. | No. It stays open. |
 
-The three proofs rest on one promise: clocks of gateways and storage nodes that drift or start wrong make no key unavailable. Without it, 503 would be a right answer to both cases of each pair.
+The three opposite answers rest on one promise: clocks of gateways and storage nodes that drift or start wrong make no key unavailable. Without it, 503 would be a right answer to both cases of each pair.
+I first listed them as outside certkv's reach. An independent check rejected that, because the requirements do not demand this promise. So they are listed as accepted: preventing them costs availability.
 
 ## Options
 
