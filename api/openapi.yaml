@@ -285,6 +285,10 @@ paths:
           in: query
           description: Lists only greater keys.
           schema: {type: string}
+        - {name: start, in: query, description: "The lowest key, in either order.", schema: {type: string}}
+        - {name: end, in: query, description: "Lists only lower keys, in either order.", schema: {type: string}}
+        - {name: reverse, in: query, description: Lists in descending order. It excludes start_after., schema: {type: boolean}}
+        - {name: values, in: query, description: Adds each value of up to 32 KiB. Each is billed as a read., schema: {type: boolean}}
         - name: cursor
           in: query
           description: The cursor of the previous page.
@@ -295,7 +299,7 @@ paths:
           schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}
       responses:
         "200":
-          description: One page. Without a delimiter, it is full unless it is the last.
+          description: One page. Without a delimiter or values, it is full unless it is the last.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/KeyPage"}
@@ -1281,6 +1285,7 @@ components:
         expires_at: {type: integer, format: int64, nullable: true, description: "Unix seconds."}
         metadata: {nullable: true, description: "Any JSON value."}
         content_type: {type: string, description: Absent if the put had none.}
+        value: {type: string, format: byte, description: "With values=true, unless size exceeds 32 KiB."}
     KeyPage:
       type: object
       required: [keys, cursor]

@@ -79,6 +79,8 @@ type Entry struct {
 	ExpiresAt   int64           `json:"expires_at,omitempty"`
 	Metadata    json.RawMessage `json:"metadata,omitempty"`
 	ContentType string          `json:"content_type,omitempty"`
+	// Value is nil unless the entry is from a list with ListOptions.HasValues, and Size is at most 32 KiB.
+	Value []byte `json:"value,omitzero"`
 }
 
 // GetExpiryTime returns ExpiresAt as a time, which is zero if the key does not expire.
@@ -140,15 +142,20 @@ func getJSON[Result any](ctx context.Context, c *Client, target string) (*Result
 
 func sendForJSON[Result any](ctx context.Context, c *Client, request *transport.Request) (*Result, error) {
 	var result *Result
-	request.Decode = func(response *transport.Response) error {
-		result = new(Result)
-		// This decodes a list page in less than half the time of encoding/json. Metadata may be any JSON that a tenant stored.
-		return jsonv2.Unmarshal(response.Body, result, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	request.Decode = func(response *transport.Response) (err error) {
+		result, err = decodeJSON[Result](response)
+		return err
 	}
 	if err := c.send(ctx, request); err != nil {
 		return nil, err
 	}
 	return result, nil
+}
+
+// decodeJSON takes less than half the time of encoding/json for a list page. Metadata may be any JSON that a tenant stored.
+func decodeJSON[Result any](response *transport.Response) (*Result, error) {
+	result := new(Result)
+	return result, jsonv2.Unmarshal(response.Body, result, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
 // ValidateKey returns ErrInvalid unless key is 1 to MaxKeyBytes bytes of UTF-8.

@@ -2,10 +2,15 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/transport"
 )
 
 // ListOptions select keys. The zero value selects all.
@@ -15,6 +20,12 @@ type ListOptions struct {
 	Delimiter string
 	// StartAfter skips keys up to and including this one. It is ignored once Cursor is set.
 	StartAfter string
+	// Start is the lowest key, and End the first key that is too high, in either order. Empty means no bound.
+	Start, End string
+	// IsReverse lists in descending order. It excludes StartAfter.
+	IsReverse bool
+	// HasValues sets Entry.Value for each value of up to 32 KiB. Each counts as a read, and a page may be short.
+	HasValues bool
 	// Cursor continues the scan that returned it.
 	Cursor string
 	// PageSize is 1 to MaxListLimit; 0 means MaxListLimit.
@@ -30,7 +41,7 @@ type Page struct {
 	Cursor string `json:"cursor"`
 }
 
-// ListPage returns one page of keys in byte order.
+// ListPage returns one page of keys in byte order, or its reverse.
 func (c *Client) ListPage(ctx context.Context, options ListOptions) (*Page, error) {
 	target := "/v1/keys?prefix=" + escapeQuery(options.Prefix)
 	if options.Cursor != "" {
@@ -38,25 +49,49 @@ func (c *Client) ListPage(ctx context.Context, options ListOptions) (*Page, erro
 	} else if options.StartAfter != "" {
 		target += "&start_after=" + escapeQuery(options.StartAfter)
 	}
-	if options.Delimiter != "" {
-		target += "&delimiter=" + escapeQuery(options.Delimiter)
+	for _, parameter := range [][2]string{{"&delimiter=", options.Delimiter}, {"&start=", options.Start}, {"&end=", options.End}} {
+		if parameter[1] != "" {
+			target += parameter[0] + escapeQuery(parameter[1])
+		}
+	}
+	if options.IsReverse {
+		target += "&reverse=true"
+	}
+	if options.HasValues {
+		target += "&values=true"
 	}
 	if options.PageSize != 0 {
 		target += "&limit=" + strconv.Itoa(options.PageSize)
 	}
-	page, err := getJSON[Page](ctx, c, target)
+	var page *Page
+	err := c.send(ctx, &transport.Request{Method: http.MethodGet, Target: target, Decode: func(response *transport.Response) (err error) {
+		page, err = decodePage(response)
+		return err
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+func decodePage(response *transport.Response) (*Page, error) {
+	page, err := decodeJSON[Page](response)
 	if err != nil {
 		return nil, err
 	}
 	for index := range page.Entries {
-		if entry := &page.Entries[index]; string(entry.Metadata) == "null" {
+		entry := &page.Entries[index]
+		if string(entry.Metadata) == "null" {
 			entry.Metadata = nil
+		}
+		if entry.Value != nil && body.Sum(entry.Value).String() != entry.Hash {
+			return nil, fmt.Errorf("%w: key %q has hash %s, expected %s", ErrCorruptValue, entry.Key, body.Sum(entry.Value), entry.Hash)
 		}
 	}
 	return page, nil
 }
 
-// List iterates over the selected keys in byte order, and ends after the first error.
+// List iterates over the selected keys in the order of ListPage, and ends after the first error.
 // It yields each key that exists for the whole scan exactly once. A common prefix is an Entry with only a Key.
 func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
@@ -70,6 +105,9 @@ func (c *Client) List(ctx context.Context, options ListOptions) iter.Seq2[Entry,
 				page.Entries = append(page.Entries, Entry{Key: prefix})
 			}
 			slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
+			if options.IsReverse {
+				slices.Reverse(page.Entries)
+			}
 			for _, entry := range page.Entries {
 				if !yield(entry, nil) {
 					return

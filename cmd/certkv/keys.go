@@ -131,10 +131,13 @@ func newListCommand() *cobra.Command {
 			options.Prefix = call.arguments[0]
 		}
 		format := display.ListTable
-		if call.isJSON {
+		switch {
+		case call.isJSON:
 			format = display.ListJSON
-		} else if isKeysOnly {
+		case isKeysOnly:
 			format = display.ListKeysOnly
+		case options.HasValues:
+			format = display.ListTableWithValues
 		}
 		options.PageSize = int(min(limit, client.MaxListLimit))
 		return display.WriteList(call.command.OutOrStdout(), call.client.List(call.ctx, options), format, limit)
@@ -143,9 +146,15 @@ func newListCommand() *cobra.Command {
 	flags.StringVar(&options.Prefix, "prefix", "", "list only keys with this prefix")
 	flags.StringVar(&options.Delimiter, "delimiter", "", "list keys that contain this after the prefix as one entry, with version 0")
 	flags.StringVar(&options.StartAfter, "start-after", "", "skip keys up to and including this one")
+	flags.StringVar(&options.Start, "start", "", "the lowest key to list")
+	flags.StringVar(&options.End, "end", "", "list only keys below this one")
+	flags.BoolVar(&options.IsReverse, "reverse", false, "list in descending order")
+	flags.BoolVar(&options.HasValues, "values", false, "add each value of up to 32 KiB; with --json, in base64")
 	flags.Uint64Var(&limit, "limit", 0, "stop after this many keys (default: all)")
 	flags.BoolVarP(&isKeysOnly, "keys-only", "q", false, "write one key per line")
 	command.MarkFlagsMutuallyExclusive("json", "keys-only")
+	command.MarkFlagsMutuallyExclusive("values", "keys-only")
+	command.MarkFlagsMutuallyExclusive("reverse", "start-after")
 	return command
 }
 

@@ -78,6 +78,7 @@ func TestCoreAuthorizesEveryOperation(t *testing.T) {
 		"FindHash":      func(o *Operation) error { return dropResult(o.Reader.FindHash(body.Hash{})) },
 		"List":          func(o *Operation) error { return dropResult(o.Reader.List(query, nil)) },
 		"ListDelimited": func(o *Operation) error { return dropResults(o.Reader.ListDelimited(query, key, nil)) },
+		"ListValues":    func(o *Operation) error { return dropResults(o.Reader.ListValues(query, nil, nil)) },
 		"GetUsage":      func(o *Operation) error { return dropResults(o.Reader.GetUsage()) },
 		"Locate":        func(o *Operation) error { return dropResults(o.Locate(key, true)) },
 	}

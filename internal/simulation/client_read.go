@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"slices"
 	"time"
@@ -36,41 +37,97 @@ func (c *clientProcess) executeGet(indexKey []byte, needsValue bool) (*wire.Head
 	return head, nil
 }
 
-// listPage has the keys between after and last, which it includes.
+// listPage has the live keys in [start, end), in ascending order.
 type listPage struct {
-	after, last []byte
-	keys        [][]byte
-	heads       []*wire.Head
-	cursor      string
-	core        *gateway.Gateway
+	start, end []byte
+	keys       [][]byte
+	heads      []*wire.Head
+	core       *gateway.Gateway
+}
+
+func (p *listPage) addEntry(entry wire.ListEntry) {
+	entry = slices.Clone(entry)
+	p.keys, p.heads = append(p.keys, entry.GetIndexKey()), append(p.heads, &wire.Head{
+		Version: entry.GetVersion(), Hash: entry.GetHash(), Size: entry.GetSize(), ExpiresAtMs: entry.GetExpiresAtMs(),
+		ContentType: string(entry.GetContentType()), Metadata: entry.GetMetadata(),
+	})
+}
+
+// drawListBound returns a key of the tenant, the key just after one, or in half of the cases nil.
+func (c *clientProcess) drawListBound(tenantPrefix []byte) []byte {
+	if c.drawChance(0.5) {
+		return nil
+	}
+	keys := slices.DeleteFunc(slices.Clone(c.history.keys), func(key []byte) bool { return !bytes.HasPrefix(key, tenantPrefix) })
+	return slices.Concat(pickElement(c.world, keys)[wire.TenantIDSize:], make([]byte, c.random.IntN(2)))
+}
+
+// executeVariedScan is executeScan in either order, between bounds, and with or without values.
+func (c *clientProcess) executeVariedScan(indexKey []byte) error {
+	prefix := indexKey[:wire.TenantIDSize]
+	query := readpath.ListQuery{Start: c.drawListBound(prefix), End: c.drawListBound(prefix), IsReverse: c.drawChance(0.5)}
+	return c.scanKeys(indexKey, query, c.drawChance(1.0/3))
 }
 
 // executeScan lists the keys of the tenant of indexKey, in small pages.
 func (c *clientProcess) executeScan(indexKey []byte) error {
+	return c.scanKeys(indexKey, readpath.ListQuery{}, false)
+}
+
+func (c *clientProcess) scanKeys(indexKey []byte, query readpath.ListQuery, needsValues bool) error {
 	prefix := indexKey[:wire.TenantIDSize]
-	for previous := (&listPage{last: prefix}); ; {
-		callTime, page := c.getElapsed(), &listPage{after: previous.last, last: slices.Concat(prefix, []byte{0xff})}
-		query := readpath.ListQuery{Cursor: []byte(previous.cursor), Limit: 1 + c.random.IntN(keysPerTenant)}
+	start, end := slices.Concat(prefix, query.Start), slices.Concat(prefix, query.End)
+	if query.End == nil {
+		end = append(end, 0xff)
+	}
+	for {
+		callTime, page, cursor := c.getElapsed(), &listPage{start: start, end: end}, ""
+		query.Limit = 1 + c.random.IntN(keysPerTenant)
 		if err := c.sendRequest(indexKey, c.drawTimeout(), func(core *gateway.Gateway, request *gateway.Operation, _ []byte) (err error) {
 			page.core = core
-			page.cursor, err = request.Reader.List(query, func(entry wire.ListEntry) {
-				entry = slices.Clone(entry)
-				page.keys, page.heads = append(page.keys, entry.GetIndexKey()), append(page.heads, &wire.Head{
-					Version: entry.GetVersion(), Hash: entry.GetHash(), Size: entry.GetSize(), ExpiresAtMs: entry.GetExpiresAtMs(),
-					ContentType: string(entry.GetContentType()), Metadata: entry.GetMetadata(),
-				})
-			})
+			cursor, err = c.readPage(&request.Reader, query, needsValues, page)
 			return err
 		}); err != nil {
 			return err
 		}
-		if page.cursor != "" {
-			page.last = page.keys[len(page.keys)-1]
+		if cursor != "" {
+			// The page may lack the key of its cursor, if that was deleted before its value was read.
+			decoded, _ := base64.RawURLEncoding.DecodeString(cursor)
+			if lastKey := slices.Concat(prefix, decoded[1:]); query.IsReverse {
+				page.start, end = lastKey, lastKey
+			} else {
+				start = slices.Concat(lastKey, []byte{0})
+				page.end = start
+			}
+			c.checkPageEnd(page, query, needsValues)
 		}
-		if c.recordPage(page, callTime); page.cursor == "" {
+		if query.IsReverse {
+			slices.Reverse(page.keys)
+			slices.Reverse(page.heads)
+		}
+		if c.recordPage(page, callTime); cursor == "" {
 			return nil
 		}
-		previous = page
+		query.Cursor = []byte(cursor)
+	}
+}
+
+func (c *clientProcess) readPage(reader *readpath.Reader, query readpath.ListQuery, needsValues bool, page *listPage) (cursor string, err error) {
+	if !needsValues {
+		return reader.List(query, page.addEntry)
+	}
+	_, cursor, err = reader.ListValues(query, nil, func(listed readpath.ListedValue) {
+		if page.addEntry(listed.Entry); body.Sum(listed.Value) != body.Hash(listed.Entry.GetHash()) {
+			c.reportViolation(VerifiedBodies, "key %q was listed with a value of hash %s, expected %x", listed.Entry.GetKey(), body.Sum(listed.Value), listed.Entry.GetHash())
+		}
+	})
+	return cursor, err
+}
+
+// checkPageEnd takes a page that is not the last.
+func (c *clientProcess) checkPageEnd(page *listPage, query readpath.ListQuery, hasValues bool) {
+	if len(page.keys) > query.Limit || len(page.keys) < query.Limit && !hasValues {
+		c.reportViolation(CompleteScans, "page [%q, %q) has a cursor and %d keys, expected %d", page.start, page.end, len(page.keys), query.Limit)
 	}
 }
 
@@ -78,7 +135,7 @@ func (c *clientProcess) executeScan(indexKey []byte) error {
 func (w *world) recordPage(page *listPage, callTime time.Duration) {
 	matchedCount := 0
 	for _, key := range w.history.keys {
-		if bytes.Compare(key, page.after) <= 0 || bytes.Compare(key, page.last) > 0 {
+		if bytes.Compare(key, page.start) < 0 || bytes.Compare(key, page.end) >= 0 {
 			continue
 		}
 		var head *wire.Head
@@ -89,6 +146,6 @@ func (w *world) recordPage(page *listPage, callTime time.Duration) {
 		w.recordRead(kindList, key, head, callTime).mayLagLog = w.oracle.laggingLookupTimes[gatewayKey{page.core, string(key)}] >= callTime
 	}
 	if matchedCount != len(page.keys) {
-		w.reportViolation(CompleteScans, "page (%q, %q] has keys %q, expected distinct ascending keys inside it", page.after, page.last, page.keys)
+		w.reportViolation(CompleteScans, "page [%q, %q) has keys %q, expected distinct ascending keys inside it", page.start, page.end, page.keys)
 	}
 }

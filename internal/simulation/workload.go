@@ -170,7 +170,7 @@ func (c *clientProcess) runClient() {
 		case choice < 50:
 			c.executeCompareAndSet(key)
 		case choice < 57:
-			if err := c.executeScan(key); err != nil {
+			if err := c.executeVariedScan(key); err != nil {
 				c.recordEvent("scan failed", "error", err)
 			}
 		default:

@@ -101,6 +101,7 @@ func (c *specificationChecker) checkKeys(token string) {
 	}
 	c.check(200, token, "GET", "/v1/changes?wait=1&cursor="+cursor, "")
 	c.check(200, token, "GET", "/v1/keys?limit=1", "")
+	c.check(200, token, "GET", "/v1/keys?reverse=true&start=.&end=z&values=true", "")
 	c.check(200, token, "GET", "/v1/keys?prefix=absent", "")
 	openapi3filter.RegisterBodyDecoder(batch.ContentType, openapi3filter.FileBodyDecoder)
 	c.check(200, token, "POST", batch.Path, encodeFrames("GET /v1/keys/a"), "Content-Type", batch.ContentType)

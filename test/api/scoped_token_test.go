@@ -58,6 +58,8 @@ var scopedRequests = []scopedRequest{
 	{"delete", "DELETE", "/v1/key?key=KEY", ""},
 	{"list", "GET", "/v1/keys?prefix=DIR", ""},
 	{"list", "GET", "/v1/keys?prefix=DIR&delimiter=/", ""},
+	{"list", "GET", "/v1/keys?start=DIR&end=DIRz&reverse=true", ""},
+	{"list read", "GET", "/v1/keys?prefix=DIR&values=true", ""},
 	{"list", "GET", "/v1/changes?prefix=DIR", ""},
 	{"delete list", "DELETE", "/v1/keys?prefix=DIR", ""},
 	{"delete", "POST", "/v1/keys", `{"delete": [{"key": "in/other", "version": "1"}, {"key": "KEY", "version": "1"}]}`},

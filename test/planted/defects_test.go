@@ -100,7 +100,7 @@ var defects = []defect{
 	},
 	{
 		name: "key skipped between pages", scenario: "TestKillEverything", expected: []history.Promise{history.PromiseScans},
-		substitutions: []substitution{{"gateway/readpath/list.go", "return encodeCursor(lastKey), nil", "lastKey = entry.GetKey()\nreturn encodeCursor(lastKey), nil"}},
+		substitutions: []substitution{{"gateway/readpath/list.go", "return lastKey, nil", "return entry.GetKey(), nil"}},
 	},
 	{
 		name: "missing fsync of bodies", scenario: "TestPowerLoss", expected: lostBody,

@@ -258,7 +258,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"cancellation of a move by a clock step", "control/index", "TestJumpAfterTheLastChunkDoesNotReachTheTarget",
-		substitution{"control/index/state/apply_time.go", "isStep && IsServingExports(move)", "isStep && isRewind && IsServingExports(move)"},
+		substitution{"control/index/state/apply_time.go", "isStep && IsServingExports(", "isStep && isRewind && IsServingExports("},
 	},
 	{
 		"confirmation of a step of over a week", "control/index", "TestOnlyAnOperatorAcceptsAStepOfOverAWeek",

@@ -129,7 +129,11 @@ var simulatedDefects = []struct {
 	},
 	{
 		"gateway skips a key between pages", "", simulation.CompleteScans,
-		substitution{"gateway/readpath/list.go", "after), 0)", "after), 0)\nif len(after) > 0 {\nstart[len(start)-2]++\n}"},
+		substitution{"gateway/readpath/list_query.go", "s.raiseStart(key, 0)", "s.raiseStart(key[:len(key)-1], key[len(key)-1]+1, 0)"},
+	},
+	{
+		"a list in reverse passes the start of its group's range", "", simulation.CompleteScans,
+		substitution{"control/index/state/list_page.go", "bytes.Compare(owned.Start, p.request.Start) > 0", "false"},
 	},
 	{
 		"feed omits deletes", "", simulation.CompleteChanges,

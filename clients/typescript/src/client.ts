@@ -2,10 +2,10 @@ import type { GatewayHealth } from "./affinity.js";
 import { NotModifiedError } from "./errors.js";
 import { MAX_OPERATIONS } from "./frame.js";
 import { computeHash } from "./hash.js";
-import { buildGetHeaders, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
+import { buildGetHeaders, decodeListedValue, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Resumption } from "./resume.js";
 import { isAbsence, Transport } from "./transport.js";
-import type { CacheOptions, ChangeOptions, ChangePage, ClientOptions, Entry, GetOptions, Head, KeyInfo, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Scope, ScopedToken, Usage, Value, WriteOptions, WriteResult } from "./types.js";
+import type { CacheOptions, ChangeOptions, ChangePage, ClientOptions, Entry, GetOptions, Head, ListedKey, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Scope, ScopedToken, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
 const MAX_WAIT_SECONDS = 300;
@@ -27,7 +27,7 @@ interface PutResultJson {
 }
 
 interface ListPageJson<Metadata> {
-  keys: (PutResultJson & { key: string; metadata?: Metadata | null })[];
+  keys: (PutResultJson & { key: string; metadata?: Metadata | null; value?: string })[];
   prefixes?: string[];
   cursor: string | null;
 }
@@ -165,8 +165,8 @@ export class Client {
     return this.#transport.sendCall({ method: "DELETE", target: buildKeyTarget(key), headers, signal, retryToken, readResponse: async () => {} });
   }
 
-  /** Yields, in byte order and exactly once, every key that exists for the whole scan, except those that a delimiter groups. */
-  async *list<Metadata = unknown>(options: ListOptions = {}): AsyncGenerator<KeyInfo<Metadata>, void> {
+  /** Yields, in byte order or its reverse, and exactly once, every key that exists for the whole scan, except those that a delimiter groups. */
+  async *list<Metadata = unknown>(options: ListOptions = {}): AsyncGenerator<ListedKey<Metadata>, void> {
     let page = await this.listPage<Metadata>(options);
     yield* page.keys;
     while (page.cursor !== null) {
@@ -177,11 +177,16 @@ export class Client {
 
   /** Returns one page of a scan. */
   async listPage<Metadata = unknown>(options: ListOptions = {}): Promise<ListPage<Metadata>> {
-    const { prefix, delimiter, cursor, pageSize, startAfter, signal } = options;
-    const query = buildQuery({ prefix, delimiter, cursor, limit: pageSize, start_after: cursor ? undefined : startAfter });
+    const { prefix, delimiter, cursor, pageSize, startAfter, start, end, reverse, values, signal } = options;
+    const query = buildQuery({ prefix, delimiter, cursor, limit: pageSize, start_after: cursor ? undefined : startAfter, start, end, reverse: reverse ? "true" : undefined, values: values ? "true" : undefined });
     const readResponse = async (response: Response) => {
       const page = (await response.json()) as ListPageJson<Metadata>;
-      return { keys: page.keys.map((item) => ({ key: item.key, ...parsePutResult(item), metadata: item.metadata ?? null })), ...(page.prefixes && { prefixes: page.prefixes }), cursor: page.cursor ?? null };
+      const keys: ListedKey<Metadata>[] = [];
+      for (const item of page.keys) {
+        const listed = { key: item.key, ...parsePutResult(item), metadata: item.metadata ?? null };
+        keys.push(item.value === undefined ? listed : { ...listed, value: await decodeListedValue(listed, item.value) });
+      }
+      return { keys, ...(page.prefixes && { prefixes: page.prefixes }), cursor: page.cursor ?? null };
     };
     return this.#transport.sendCall({ method: "GET", target: `/v1/keys?${query}`, signal, readResponse });
   }

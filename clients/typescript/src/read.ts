@@ -1,9 +1,9 @@
 import { CertkvError, HashMismatchError } from "./errors.js";
-import { createHasher } from "./hash.js";
+import { computeHash, createHasher } from "./hash.js";
 import type { Hasher } from "./hash.js";
 import type { Resumption } from "./resume.js";
 import { checkRange } from "./transport.js";
-import type { Entry, GetOptions, Head } from "./types.js";
+import type { Entry, GetOptions, Head, KeyInfo } from "./types.js";
 
 export const MAX_VALUE_BYTES = 25 * 2 ** 20;
 /** BLAKE3 is fastest on input that starts and ends at multiples of this length. */
@@ -53,6 +53,20 @@ export async function readEntry<Metadata>(key: string, response: Response, optio
   }
   // A proxy may answer a range request with the whole value.
   return { ...head, size: value.length, value: value.subarray(offset, offset + length) };
+}
+
+/** Checks the value of a list's entry against its hash. */
+export async function decodeListedValue({ key, hash }: KeyInfo, base64: string): Promise<Uint8Array> {
+  const text = atob(base64);
+  const value = new Uint8Array(text.length);
+  for (let index = 0; index < text.length; index++) {
+    value[index] = text.charCodeAt(index);
+  }
+  const actualHash = await computeHash(value);
+  if (actualHash !== hash) {
+    throw new HashMismatchError(`${value.length} bytes of key ${JSON.stringify(key)} have hash ${actualHash}; expected ${hash}`);
+  }
+  return value;
 }
 
 /** Returns prefix and the body. Passes them to hasher while the body arrives, so that hashing overlaps the wait for the network. */

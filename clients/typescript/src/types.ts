@@ -72,9 +72,17 @@ export interface ListOptions extends RequestOptions {
   delimiter?: string;
   /** Only keys after this one in byte order. */
   startAfter?: string;
+  /** The lowest key, in either order. */
+  start?: string;
+  /** Only keys below this one, in either order. */
+  end?: string;
+  /** Lists in descending order. It excludes startAfter. */
+  reverse?: boolean;
+  /** Adds each value of up to 32 KiB. Each counts as a read, and a page may be short. */
+  values?: boolean;
   /** Keys per request, from 1 to 1,000. */
   pageSize?: number;
-  /** Continues from a page of an earlier listPage call with the same prefix. */
+  /** Continues from a page of an earlier listPage call with the same options. */
   cursor?: string;
 }
 
@@ -111,8 +119,13 @@ export interface Entry<Metadata = unknown> extends Head<Metadata> {
   value: Uint8Array;
 }
 
+export interface ListedKey<Metadata = unknown> extends KeyInfo<Metadata> {
+  /** Present with the option `values`, unless it exceeds 32 KiB. It was checked against its hash. */
+  value?: Uint8Array;
+}
+
 export interface ListPage<Metadata = unknown> {
-  keys: KeyInfo<Metadata>[];
+  keys: ListedKey<Metadata>[];
   /** Present with a delimiter. Each ends with it. */
   prefixes?: string[];
   /** Null when the scan is complete. */

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strconv"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -22,21 +23,29 @@ const (
 	ListTable ListFormat = iota
 	ListKeysOnly
 	ListJSON
+	ListTableWithValues
 )
 
 // WriteList writes up to limit entries as they arrive, so that its memory use is constant. A limit of 0 means all.
 func WriteList(output io.Writer, entries iter.Seq2[client.Entry, error], format ListFormat, limit uint64) error {
 	const rowFormat = "%10v  %12v  %-20s  %s\n"
 	buffered := bufio.NewWriterSize(output, 64<<10)
-	header := map[ListFormat]string{ListTable: fmt.Sprintf(rowFormat, "SIZE", "VERSION", "EXPIRES", "KEY"), ListJSON: `{"keys": [`}[format]
+	header := map[ListFormat]string{
+		ListTable: fmt.Sprintf(rowFormat, "SIZE", "VERSION", "EXPIRES", "KEY"), ListJSON: `{"keys": [`,
+		ListTableWithValues: fmt.Sprintf(rowFormat, "SIZE", "VERSION", "EXPIRES", "KEY  VALUE"),
+	}[format]
 	var entryCount uint64
 	for entry, err := range entries {
 		if err != nil {
 			return errors.Join(err, buffered.Flush())
 		}
 		switch format {
-		case ListTable:
-			_, err = fmt.Fprintf(buffered, "%s"+rowFormat, header, entry.Size, entry.Version, formatTime(entry.GetExpiryTime()), Quote(entry.Key))
+		case ListTable, ListTableWithValues:
+			text := Quote(entry.Key)
+			if entry.Value != nil {
+				text += "  " + strconv.Quote(string(entry.Value))
+			}
+			_, err = fmt.Fprintf(buffered, "%s"+rowFormat, header, entry.Size, entry.Version, formatTime(entry.GetExpiryTime()), text)
 		case ListKeysOnly:
 			_, err = fmt.Fprintln(buffered, Quote(entry.Key))
 		case ListJSON:

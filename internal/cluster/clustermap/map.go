@@ -156,6 +156,14 @@ func (m *Map) FindIndexGroup(indexKey []byte) uint32 {
 	return 0
 }
 
+// FindIndexGroupBefore is FindIndexGroup for the keys just before end.
+func (m *Map) FindIndexGroupBefore(end []byte) uint32 {
+	if index := m.findRoute(end); index > 0 && bytes.Equal(m.Routes[index].Start, end) {
+		return m.Routes[index-1].GroupId
+	}
+	return m.FindIndexGroup(end)
+}
+
 func (m *Map) findRoute(indexKey []byte) int {
 	return sort.Search(len(m.Routes), func(index int) bool { return bytes.Compare(m.Routes[index].Start, indexKey) > 0 }) - 1
 }

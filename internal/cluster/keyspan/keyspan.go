@@ -58,6 +58,15 @@ func (s Set) Find(key []byte) *wire.Span {
 	return s[after-1]
 }
 
+// FindBefore returns the span that contains the keys just before end, or nil.
+func (s Set) FindBefore(end []byte) *wire.Span {
+	after := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Start, end) >= 0 })
+	if after == 0 || len(s[after-1].End) > 0 && bytes.Compare(s[after-1].End, end) < 0 {
+		return nil
+	}
+	return s[after-1]
+}
+
 // FindAfter returns the first span that starts after key, or nil.
 func (s Set) FindAfter(key []byte) *wire.Span {
 	if after := s.searchAfter(key); after < len(s) {

@@ -1079,6 +1079,8 @@ type ListKeysRequest struct {
 	ConfirmedTerm uint64 `protobuf:"varint,5,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
 	// Unless it is 0, the caller waits no longer than this.
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Scans from end, which is not empty, in descending order. From feature level 3 on.
+	IsReverse bool `protobuf:"varint,20,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`
 	// If set, the response has only matching_head.
 	Hash []byte `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`
 	// If set, the response has the keys that were live at this group time. From feature level 3 on.
@@ -1162,6 +1164,13 @@ func (x *ListKeysRequest) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *ListKeysRequest) GetIsReverse() bool {
+	if x != nil {
+		return x.IsReverse
+	}
+	return false
+}
+
 func (x *ListKeysRequest) GetHash() []byte {
 	if x != nil {
 		return x.Hash
@@ -1195,7 +1204,8 @@ type ListKeysResponse struct {
 	// The output of the Go type ListPacker.
 	Entries []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
 	// Every live key in [start, next_start) is in entries. It equals start if the group does not own start,
-	// and end if the scan is complete.
+	// and end if the scan is complete. With is_reverse, entries has [next_start, end) instead: it equals end if the group
+	// does not own the keys just before that, and start if the scan is complete.
 	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	// The encoded Head of a live, owned key in [start, end) with the hash, if there is one. It may have only the hash, the
 	// size and the placement.
@@ -2458,7 +2468,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\n" +
 	"PauseCheck\x123\n" +
 	"\binterval\x18\x01 \x01(\v2\x17.certkv.ElapsedIntervalR\binterval\x12'\n" +
-	"\x0ffollows_arrival\x18\x02 \x01(\bR\x0efollowsArrival\"\xcf\x02\n" +
+	"\x0ffollows_arrival\x18\x02 \x01(\bR\x0efollowsArrival\"\xee\x02\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2466,7 +2476,9 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0econfirmed_term\x18\x05 \x01(\x04R\rconfirmedTerm\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x12\n" +
+	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x1d\n" +
+	"\n" +
+	"is_reverse\x18\x14 \x01(\bR\tisReverse\x12\x12\n" +
 	"\x04hash\x18\x0e \x01(\fR\x04hash\x12\x18\n" +
 	"\bas_of_ms\x182 \x01(\x03R\x06asOfMs\x124\n" +
 	"\twitnessed\x18< \x01(\v2\x16.certkv.CommitPositionR\twitnessed\x129\n" +

@@ -368,6 +368,7 @@ func (m *ListKeysRequest) CloneVT() *ListKeysRequest {
 	r.Limit = m.Limit
 	r.ConfirmedTerm = m.ConfirmedTerm
 	r.TimeoutMs = m.TimeoutMs
+	r.IsReverse = m.IsReverse
 	r.AsOfMs = m.AsOfMs
 	r.Witnessed = m.Witnessed.CloneVT()
 	r.GatewayClock = m.GatewayClock.CloneVT()
@@ -1370,6 +1371,9 @@ func (this *ListKeysRequest) EqualVT(that *ListKeysRequest) bool {
 		return false
 	}
 	if string(this.Hash) != string(that.Hash) {
+		return false
+	}
+	if this.IsReverse != that.IsReverse {
 		return false
 	}
 	if this.AsOfMs != that.AsOfMs {
@@ -2961,6 +2965,18 @@ func (m *ListKeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.IsReverse {
+		i--
+		if m.IsReverse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Hash) > 0 {
 		i -= len(m.Hash)
 		copy(dAtA[i:], m.Hash)
@@ -4517,6 +4533,9 @@ func (m *ListKeysRequest) SizeVT() (n int) {
 	l = len(m.Hash)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsReverse {
+		n += 3
 	}
 	if m.AsOfMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsOfMs))
@@ -7727,6 +7746,26 @@ func (m *ListKeysRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Hash = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReverse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReverse = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsOfMs", wireType)
@@ -13464,6 +13503,26 @@ func (m *ListKeysRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Hash = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReverse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReverse = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsOfMs", wireType)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 )
@@ -57,6 +58,16 @@ func CutListEntry(entries []byte) (entry ListEntry, rest []byte) {
 		return nil, entries
 	}
 	return entry[:length], entries[length:]
+}
+
+// AppendReversedEntries appends the well-formed entries in the opposite order.
+func AppendReversedEntries(destination, entries []byte) []byte {
+	offset := len(destination)
+	destination = slices.Grow(destination, len(entries))[:offset+len(entries)]
+	for entry, rest := CutListEntry(entries); entry != nil; entry, rest = CutListEntry(rest) {
+		copy(destination[offset+len(rest):], entry)
+	}
+	return destination
 }
 
 func (e ListEntry) getLength(offset int) int { return int(binary.LittleEndian.Uint16(e[offset:])) }

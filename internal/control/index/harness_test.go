@@ -427,6 +427,7 @@ func (h *harness) listNames(start string, limit uint32) (names []string) {
 		require.LessOrEqual(h.t, len(page), int(limit))
 		names = append(names, page...)
 	}
+	require.Equal(h.t, names, h.listInOrder(&wire.ListKeysRequest{Start: makeKey(start), End: getTenantEnd(), Limit: limit, IsReverse: true}))
 	return names
 }
 

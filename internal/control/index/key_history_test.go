@@ -85,6 +85,7 @@ func (h *harness) listAsOf(asOfMs int64, limit uint32) (names []string, _ *wire.
 			start, silentCount = response.NextStart, 0
 		}
 	}
+	require.Equal(h.t, names, h.listInOrder(&wire.ListKeysRequest{Start: makeKey(""), End: getTenantEnd(), Limit: limit, AsOfMs: asOfMs, IsReverse: true}))
 	return names, nil
 }
 

@@ -47,6 +47,7 @@ type listedVersion struct {
 	ExpiresAt   skippedField `json:"expires_at"`
 	Metadata    skippedField `json:"metadata"`
 	ContentType skippedField `json:"content_type"`
+	Value       skippedField `json:"value"`
 }
 
 type skippedField struct{}

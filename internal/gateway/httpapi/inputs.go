@@ -19,7 +19,10 @@ var (
 	keyPathRoute  = buildKeyRoute()
 	keyQueryRoute = buildKeyRoute("key")
 	listRoute     = httpio.Route{
-		{Method: http.MethodGet, Parameters: []string{"prefix", "start_after", "limit", "cursor", "delimiter"}},
+		{
+			Method: http.MethodGet, Parameters: []string{"prefix", "start_after", "start", "end", "limit", "cursor", "delimiter", "reverse", "values"},
+			Choices: map[string][]string{"reverse": httpio.Booleans, "values": httpio.Booleans},
+		},
 		// The versions in the body give the effect of an idempotency key and a deadline.
 		{Method: http.MethodPost, Headers: retryHeaders, HasBody: true},
 		{

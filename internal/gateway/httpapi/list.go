@@ -2,7 +2,10 @@ package httpapi
 
 import (
 	"net/url"
+	"slices"
 	"strconv"
+
+	"github.com/segmentio/asm/base64"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -10,6 +13,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/limits"
+	"github.com/corvane/certkv/internal/gateway/readpath"
 )
 
 func serveList(exchange *httpserver.Exchange, operation *gateway.Operation, query url.Values) error {
@@ -17,16 +21,20 @@ func serveList(exchange *httpserver.Exchange, operation *gateway.Operation, quer
 	if err != nil {
 		return err
 	}
-	page := []byte(`{"keys":[`)
-	visit := func(entry wire.ListEntry) {
-		page = appendListEntry(operation.Reader.GrowPage(page, listQuery.Limit), entry)
-	}
+	listQuery.Start, listQuery.End, listQuery.IsReverse = []byte(query.Get("start")), []byte(query.Get("end")), query.Get("reverse") == "true"
+	reader, delimiter, page := &operation.Reader, []byte(query.Get("delimiter")), []byte(`{"keys":[`)
+	var prefixes []string
 	var cursor string
-	if delimiter := query.Get("delimiter"); delimiter == "" {
-		cursor, err = operation.Reader.List(listQuery, visit)
+	if query.Get("values") == "true" {
+		prefixes, cursor, err = reader.ListValues(listQuery, delimiter, func(listed readpath.ListedValue) {
+			page = append(appendListedValue(appendListEntry(reader.GrowPage(page, listQuery.Limit), listed.Entry), listed.Value), '}')
+		})
 	} else {
-		var prefixes []string
-		prefixes, cursor, err = operation.Reader.ListDelimited(listQuery, []byte(delimiter), visit)
+		prefixes, cursor, err = reader.ListDelimited(listQuery, delimiter, func(entry wire.ListEntry) {
+			page = append(appendListEntry(reader.GrowPage(page, listQuery.Limit), entry), '}')
+		})
+	}
+	if len(delimiter) > 0 {
 		page = appendJSONStrings(append(page, `],"prefixes":[`...), prefixes)
 	}
 	if cursor == "" {
@@ -39,6 +47,7 @@ func serveList(exchange *httpserver.Exchange, operation *gateway.Operation, quer
 	return err
 }
 
+// appendListEntry leaves the JSON object open.
 func appendListEntry(page []byte, entry wire.ListEntry) []byte {
 	page = httpio.AppendJSONString(append(httpio.AppendJSONSeparator(page), `{"key":`...), entry.GetKey())
 	page = appendHeadFields(append(page, ','), entry.GetVersion(), entry.GetHash(), entry.GetSize(), entry.GetExpiresAtMs())
@@ -46,7 +55,19 @@ func appendListEntry(page []byte, entry wire.ListEntry) []byte {
 	if contentType := entry.GetContentType(); len(contentType) > 0 {
 		page = httpio.AppendJSONString(append(page, `,"content_type":`...), contentType)
 	}
-	return append(page, '}')
+	return page
+}
+
+// appendListedValue appends a comma and the JSON member, unless value is nil.
+func appendListedValue(page, value []byte) []byte {
+	if value == nil {
+		return page
+	}
+	page = append(page, `,"value":"`...)
+	offset, size := len(page), base64.StdEncoding.EncodedLen(len(value))
+	page = slices.Grow(page, size)[:offset+size]
+	base64.StdEncoding.Encode(page[offset:], value)
+	return append(page, '"')
 }
 
 func appendJSONStrings(destination []byte, texts []string) []byte {

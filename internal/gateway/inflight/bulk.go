@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/metering"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/limits"
 	"github.com/corvane/certkv/internal/platform/eventloop"
@@ -72,3 +73,11 @@ func (r *Request) beginPart() *Request {
 
 // IsBulkPart reports whether the request is a worker of RunConcurrently. Its timing includes its parent's upload.
 func (r *Request) IsBulkPart() bool { return r.Input == nil }
+
+// BillReads is the last step of a request. It counts count reads beside that, in the tenant's usage and against its rate limit.
+func (r *Request) BillReads(count int) {
+	if r.adminTokenID == "" {
+		r.admitter.meter.Add(metering.Row{TenantID: r.Tenant.ID, Counts: metering.Counts{ReadCount: uint64(count)}})
+	}
+	r.ChargeRequests(count)
+}

@@ -31,7 +31,7 @@ type ChangeFeed struct {
 
 // OpenChangeFeed takes an empty cursor for the current position.
 func (r *Reader) OpenChangeFeed(prefix, cursor []byte) (*ChangeFeed, error) {
-	if err := cmp.Or(r.request.Authorize(inflight.ActionList, prefix), limits.ValidateKeyText("prefix", prefix), r.checkChangesLevel()); err != nil {
+	if err := cmp.Or(r.request.Authorize(inflight.ActionList, prefix), limits.ValidateKeyText("prefix", prefix), r.checkFeatureLevel3("changes and waits")); err != nil {
 		return nil, err
 	}
 	indexKey := wire.AppendIndexKey(nil, r.request.Tenant.ID, prefix)
@@ -53,8 +53,8 @@ func (r *Reader) OpenChangeFeed(prefix, cursor []byte) (*ChangeFeed, error) {
 	return feed, nil
 }
 
-// checkChangesLevel waits for the first map of a gateway that has just started, because clients do not repeat a 409.
-func (r *Reader) checkChangesLevel() error {
+// checkFeatureLevel3 waits for the first map of a gateway that has just started, because clients do not repeat a 409.
+func (r *Reader) checkFeatureLevel3(features string) error {
 	current := r.service.Maps.Get()
 	for attempts := r.request.StartAttempts(inflight.UntilDeadline); current.Epoch == 0; current = r.service.Maps.Get() {
 		if !attempts.Next() {
@@ -63,7 +63,7 @@ func (r *Reader) checkChangesLevel() error {
 	}
 	if !current.HasFeatureLevel(release.FeatureLevel3) {
 		return apierror.Errorf(apierror.KindConflict, "feature_level_too_low",
-			"changes and waits need feature level %d; the cluster has %d until its upgrade ends", release.FeatureLevel3, current.Settings.GetFeatureLevel())
+			"%s need feature level %d; the cluster has %d until its upgrade ends", features, release.FeatureLevel3, current.Settings.GetFeatureLevel())
 	}
 	return nil
 }

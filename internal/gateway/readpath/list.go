@@ -3,7 +3,6 @@ package readpath
 import (
 	"bytes"
 	"cmp"
-	"encoding/base64"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -17,7 +16,6 @@ import (
 )
 
 const (
-	cursorVersion = 1
 	// maxListEntryBytes is the size in a response of the largest entry that needs no escapes.
 	maxListEntryBytes     = limits.MaxKeySize + limits.MaxMetadataSize + 192
 	typicalListEntryBytes = 256
@@ -25,77 +23,48 @@ const (
 
 var errListTimeout = apierror.Unavailablef("the index did not supply the page within %s", limits.AnswerTimeout)
 
-// ListQuery selects one page of keys.
-type ListQuery struct {
-	Prefix     []byte
-	StartAfter []byte
-	Cursor     []byte // from the previous page, or empty
-	Limit      int
-}
-
-func encodeCursor(lastKey []byte) string {
-	return base64.RawURLEncoding.EncodeToString(append([]byte{cursorVersion}, lastKey...))
-}
-
-func decodeCursor(cursor []byte) (lastKey []byte, err error) {
-	decoded, err := base64.RawURLEncoding.Strict().AppendDecode(nil, cursor)
-	if err != nil || len(decoded) == 0 || decoded[0] != cursorVersion || limits.ValidateKey(decoded[1:]) != nil {
-		return nil, apierror.Invalidf("cursor_invalid", "cursor %.100q is not one that a list returned", cursor)
-	}
-	return decoded[1:], nil
-}
-
-// findSpan returns the index keys [start, end) that the query covers.
-func (q *ListQuery) findSpan(tenantID uint64) (start, end []byte, err error) {
-	if err := cmp.Or(limits.ValidateListLimit(q.Limit), limits.ValidateKeyText("prefix", q.Prefix), limits.ValidateKeyText("start_after", q.StartAfter)); err != nil {
-		return nil, nil, err
-	}
-	after := q.StartAfter
-	if len(q.Cursor) > 0 {
-		lastKey, err := decodeCursor(q.Cursor)
-		if err != nil {
-			return nil, nil, err
-		}
-		if bytes.Compare(lastKey, after) > 0 {
-			after = lastKey
-		}
-	}
-	start = wire.AppendIndexKey(nil, tenantID, q.Prefix)
-	end = append(bytes.Clone(start), 0xff) // UTF-8 has no such byte
-	if bytes.Compare(after, q.Prefix) >= 0 {
-		start = append(wire.AppendIndexKey(start[:0], tenantID, after), 0)
-	}
-	return start, end, nil
-}
-
-// List calls visit for each key of one page, in byte order, and returns the cursor of the next page, or
+// List calls visit for each key of one page, in the query's order, and returns the cursor of the next page, or
 // "" if the scan is complete. A page is full unless it is the last. visit must not keep its argument.
 func (r *Reader) List(query ListQuery, visit func(wire.ListEntry)) (cursor string, err error) {
-	start, end, err := query.findSpan(r.request.Tenant.ID)
-	if err := cmp.Or(r.request.Authorize(inflight.ActionList, query.Prefix), err); err != nil {
+	span, err := r.prepareList(&query)
+	if err != nil {
 		return "", err
 	}
-	if err := r.request.WaitForShare(admission.SizedWork, admission.GetListCost(query.Limit)); err != nil {
-		return "", err
+	lastKey, err := r.scanSpan(span, query.Limit, query.AsOfMs, visit)
+	return query.encodeCursor(lastKey), err
+}
+
+// prepareList precedes every list.
+func (r *Reader) prepareList(query *ListQuery) (listSpan, error) {
+	span, err := query.findSpan(r.request.Tenant.ID)
+	if err = cmp.Or(r.request.AuthorizePrefix(inflight.ActionList, query.findCommonPrefix()), err); err == nil && query.IsReverse {
+		err = r.checkFeatureLevel3("lists in reverse")
 	}
-	var lastKey []byte
-	remaining, byteCount, pageBytes := query.Limit, 0, r.pageSize+query.Limit*maxListEntryBytes
-	for bytes.Compare(start, end) < 0 {
+	return span, err
+}
+
+// scanSpan visits the first limit keys of span. It returns the last of them if span has more, and otherwise nil.
+func (r *Reader) scanSpan(span listSpan, limit int, asOfMs int64, visit func(wire.ListEntry)) (lastKey []byte, err error) {
+	if err := r.request.WaitForShare(admission.SizedWork, admission.GetListCost(limit)); err != nil {
+		return nil, err
+	}
+	remaining, byteCount, pageBytes := limit, 0, r.pageSize+limit*maxListEntryBytes
+	for !span.isEmpty() {
 		// One key beyond the page shows whether another page exists.
-		response, err := r.listSpan(start, end, remaining+1, pageBytes)
+		response, err := r.fetchEntries(&span, remaining+1, asOfMs, pageBytes)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		entry, rest := wire.UnpackListEntry(nil, response.Entries)
 		for ; entry != nil; entry, rest = wire.UnpackListEntry(entry, rest) {
 			if remaining == 0 {
-				return encodeCursor(lastKey), nil
+				return lastKey, nil
 			}
 			byteCount += len(entry)
 			r.request.PrepareToProcess(byteCount)
 			visit(entry)
 			if err := r.reservePage(); err != nil {
-				return "", err
+				return nil, err
 			}
 			remaining--
 			if remaining == 0 {
@@ -103,13 +72,11 @@ func (r *Reader) List(query ListQuery, visit func(wire.ListEntry)) (cursor strin
 			}
 		}
 		if len(rest) > 0 {
-			return "", apierror.Unavailablef("the index returned a page that ends with %d malformed bytes", len(rest))
+			return nil, apierror.Unavailablef("the index returned a page that ends with %d malformed bytes", len(rest))
 		}
-		// The group's own span decides where to continue, because the map may be out of date.
-		start = response.NextStart
 	}
 	r.service.scheduler.RefundCost(r.request.Tenant.ID, admission.SizedWork, admission.GetListCost(remaining))
-	return "", nil
+	return nil, nil
 }
 
 // GrowPage moves the start of the response to a list of up to limit keys into a recycled buffer, unless it has done so.
@@ -119,7 +86,7 @@ func (r *Reader) GrowPage(page []byte, limit int) []byte {
 	if r.page != nil {
 		return page
 	}
-	r.page = buffer.Get((1 + limit) * typicalListEntryBytes)
+	r.page = buffer.Get(cmp.Or(r.expectedPageSize, (1+limit)*typicalListEntryBytes))
 	return append(r.page[:0], page...)
 }
 
@@ -137,9 +104,9 @@ func (r *Reader) releaseEmptyPage() {
 	}
 }
 
-// listSpan returns a response that makes progress. An empty page holds its pageBytes only while the group answers,
-// so that the lists of a failed group leave the memory to other requests.
-func (r *Reader) listSpan(start, end []byte, limit, pageBytes int) (response *wire.ListKeysResponse, err error) {
+// fetchEntries returns a response that makes progress, and removes its part from span. An empty page holds its pageBytes
+// only while the group answers, so that the lists of a failed group leave the memory to other requests.
+func (r *Reader) fetchEntries(span *listSpan, limit int, asOfMs int64, pageBytes int) (response *wire.ListKeysResponse, err error) {
 	s, request := r.service, r.request
 	var groupID uint32
 	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
@@ -151,8 +118,12 @@ func (r *Reader) listSpan(start, end []byte, limit, pageBytes int) (response *wi
 		if time.Now().After(request.Deadline) {
 			return nil, errListTimeout
 		}
-		groupID = s.Maps.Get().FindIndexGroup(start)
-		call := &wire.ListKeysRequest{GroupId: groupID, Start: start, End: end, Limit: uint32(limit)}
+		if span.isReverse {
+			groupID = s.Maps.Get().FindIndexGroupBefore(span.end)
+		} else {
+			groupID = s.Maps.Get().FindIndexGroup(span.start)
+		}
+		call := &wire.ListKeysRequest{GroupId: groupID, Start: span.start, End: span.end, Limit: uint32(limit), IsReverse: span.isReverse, AsOfMs: asOfMs}
 		err = s.index.WaitForGroup(request.Task, groupID, request.Deadline)
 		request.EndStage(inflight.StageIndex)
 		if err != nil {
@@ -167,7 +138,8 @@ func (r *Reader) listSpan(start, end []byte, limit, pageBytes int) (response *wi
 		if err := request.EndIndexCall(); err != nil {
 			return nil, err
 		}
-		if err == nil && bytes.Compare(response.NextStart, start) > 0 {
+		// The group's own span decides where to continue, because the map may be out of date.
+		if err == nil && span.advanceTo(response.NextStart) {
 			return response, nil
 		}
 		r.releaseEmptyPage()

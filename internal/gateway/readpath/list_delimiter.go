@@ -17,8 +17,13 @@ const (
 
 // ListDelimited is List, except that keys with delimiter after the query's prefix are grouped: their common prefix, up
 // to and including the delimiter, counts as one entry. It seeks past large groups. A page that needs many seeks ends early.
+// With an empty delimiter, it is List.
 func (r *Reader) ListDelimited(query ListQuery, delimiter []byte, visit func(wire.ListEntry)) (prefixes []string, cursor string, err error) {
-	_, _, err = query.findSpan(r.request.Tenant.ID)
+	if len(delimiter) == 0 {
+		cursor, err = r.List(query, visit)
+		return nil, cursor, err
+	}
+	span, err := r.prepareList(&query)
 	if err := cmp.Or(err, limits.ValidateKeyText("delimiter", delimiter)); err != nil {
 		return nil, "", err
 	}
@@ -29,20 +34,17 @@ func (r *Reader) ListDelimited(query ListQuery, delimiter []byte, visit func(wir
 		}
 		return key, false
 	}
-	lastEntry, _ := decodeCursor(query.Cursor)
+	lastEntry, _ := query.decodeCursor()
 	prefixes = []string{}
-	batch := ListQuery{Prefix: query.Prefix, Limit: minDelimitedBatchSize}
-	for startTime, entryCount := time.Now(), 0; ; {
-		batch.StartAfter = bytes.Clone(lastEntry)
+	for startTime, entryCount, batchSize := time.Now(), 0, minDelimitedBatchSize; ; {
+		// A cursor names an entry, but the query's bounds only filter keys: the rest of their groups is still listed.
 		if entry, isGroup := findEntry(lastEntry); isGroup && len(entry) == len(lastEntry) {
-			batch.StartAfter = appendLargestSuffix(batch.StartAfter)
-		}
-		// A cursor names an entry, but query.StartAfter only filters keys: the rest of its group is still listed.
-		if bytes.Compare(query.StartAfter, batch.StartAfter) > 0 {
-			batch.StartAfter = query.StartAfter
+			span.skipPrefix(lastEntry)
+		} else {
+			span.skipKey(lastEntry)
 		}
 		previousCount := entryCount
-		next, err := r.List(batch, func(listed wire.ListEntry) {
+		lastKey, err := r.scanSpan(span, batchSize, query.AsOfMs, func(listed wire.ListEntry) {
 			entry, isGroup := findEntry(listed.GetKey())
 			if bytes.Equal(entry, lastEntry) {
 				return
@@ -57,23 +59,14 @@ func (r *Reader) ListDelimited(query ListQuery, delimiter []byte, visit func(wir
 			}
 		})
 		switch {
-		case err != nil || next == "" && entryCount <= query.Limit:
+		case err != nil || lastKey == nil && entryCount <= query.Limit:
 			return prefixes, "", err
 		case entryCount > query.Limit || time.Since(startTime) > maxDelimitedPageTime:
-			return prefixes, encodeCursor(lastEntry), nil
-		case entryCount-previousCount > max(1, batch.Limit/minDelimitedBatchSize):
-			batch.Limit = min(4*batch.Limit, limits.MaxListLimit)
+			return prefixes, query.encodeCursor(lastEntry), nil
+		case entryCount-previousCount > max(1, batchSize/minDelimitedBatchSize):
+			batchSize = min(4*batchSize, limits.MaxListLimit)
 		default:
-			batch.Limit = minDelimitedBatchSize
+			batchSize = minDelimitedBatchSize
 		}
 	}
-}
-
-// appendLargestSuffix returns the largest valid key that starts with prefix.
-func appendLargestSuffix(prefix []byte) []byte {
-	largestByLength := [...]string{1: "\x7f", 2: "\u07ff", 3: "\uffff", 4: "\U0010ffff"}
-	for len(prefix) < limits.MaxKeySize {
-		prefix = append(prefix, largestByLength[min(limits.MaxKeySize-len(prefix), len(largestByLength)-1)]...)
-	}
-	return prefix
 }

@@ -20,15 +20,17 @@ import (
 )
 
 func FuzzDecodeCursor(f *testing.F) {
-	f.Add([]byte(encodeCursor([]byte("a/é"))))
+	f.Add([]byte(new(ListQuery).encodeCursor([]byte("a/é"))))
 	f.Add([]byte("AQ"))
 	f.Fuzz(func(t *testing.T, cursor []byte) {
-		lastKey, err := decodeCursor(cursor)
+		query := ListQuery{Cursor: cursor}
+		lastKey, err := query.decodeCursor()
 		if err != nil {
 			require.Equal(t, "cursor_invalid", apierror.Classify(err).Code)
 			return
 		}
-		again, err := decodeCursor([]byte(encodeCursor(lastKey)))
+		query.Cursor = []byte(query.encodeCursor(lastKey))
+		again, err := query.decodeCursor()
 		require.NoError(t, err)
 		require.Equal(t, lastKey, again)
 	})
@@ -42,16 +44,20 @@ func TestListSpanHoldsExactlyTheSelectedKeys(t *testing.T) {
 		tenantIDs := rapid.SampledFrom([]uint64{0, 255, 256, 1<<64 - 1})
 		tenantID, keyTenantID := tenantIDs.Draw(t, "tenantID"), tenantIDs.Draw(t, "keyTenantID")
 		prefix, startAfter, lastKey, key := drawText(t, 0), drawText(t, 0), drawText(t, 0), drawText(t, 1)
-		query := ListQuery{Prefix: []byte(prefix), StartAfter: []byte(startAfter), Limit: 1}
+		query := ListQuery{Prefix: []byte(prefix), StartAfter: []byte(startAfter), Start: []byte(drawText(t, 0)), End: []byte(drawText(t, 0)), Limit: 1}
+		query.IsReverse = startAfter == "" && rapid.Bool().Draw(t, "isReverse")
 		if lastKey != "" {
-			query.Cursor = []byte(encodeCursor([]byte(lastKey)))
+			query.Cursor = []byte(query.encodeCursor([]byte(lastKey)))
 			require.Equal(t, string(query.Cursor), url.QueryEscape(string(query.Cursor)))
 		}
-		start, end, err := query.findSpan(tenantID)
+		span, err := query.findSpan(tenantID)
 		require.NoError(t, err)
 		indexKey := wire.AppendIndexKey(nil, keyTenantID, []byte(key))
-		expected := keyTenantID == tenantID && strings.HasPrefix(key, prefix) && key > startAfter && key > lastKey
-		require.Equal(t, expected, bytes.Compare(start, indexKey) <= 0 && bytes.Compare(indexKey, end) < 0)
+		isAfterCursor := lastKey == "" || key != lastKey && key < lastKey == query.IsReverse
+		isInBounds := key > startAfter && key >= string(query.Start) && (len(query.End) == 0 || key < string(query.End))
+		expected := keyTenantID == tenantID && strings.HasPrefix(key, prefix) && isInBounds && isAfterCursor
+		require.Equal(t, expected, bytes.Compare(span.start, indexKey) <= 0 && bytes.Compare(indexKey, span.end) < 0)
+		require.True(t, !expected || strings.HasPrefix(key, string(query.findCommonPrefix())), "the token's scope would not cover the key")
 	})
 }
 

@@ -89,6 +89,8 @@ type Reader struct {
 	download *Download
 	page     []byte // from buffer.Get
 	pageSize int    // of the response so far, which may have outgrown page
+	// expectedPageSize is 0 unless the page has values.
+	expectedPageSize int
 }
 
 // Begin attaches a new or closed Reader to request.
@@ -102,7 +104,7 @@ func (r *Reader) Begin(service *Service, request *inflight.Request) {
 // Close releases everything that the reader has returned.
 func (r *Reader) Close() {
 	r.ReleaseBodies()
-	r.pageSize = 0
+	r.pageSize, r.expectedPageSize = 0, 0
 	r.cachedValue, r.lookup.Value = bodycache.KeyValue{}, nil
 	resetHead(&r.head)
 }

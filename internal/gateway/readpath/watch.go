@@ -13,7 +13,7 @@ func (r *Reader) WatchFeed(feed *ChangeFeed, notify func()) (*watch.Watcher, err
 // GetAndWatch is GetAndWait that also returns a watcher of the later changes of the key, unless result.Err has its error.
 func (r *Reader) GetAndWatch(get GetRequest, notify func()) (result GetResult, _ *watch.Watcher) {
 	s := r.service
-	if err := r.checkChangesLevel(); err != nil {
+	if err := r.checkFeatureLevel3("changes and waits"); err != nil {
 		return GetResult{Err: err}, nil
 	}
 	indexKey := wire.AppendIndexKey(nil, r.request.Tenant.ID, get.Key)

@@ -41,6 +41,19 @@ func (r *run) findOffset(key []byte) int {
 	}
 }
 
+// readEntries returns those in [start, end), and marks the run as used.
+func (r *run) readEntries(start, end []byte) []byte {
+	r.wasRead.Store(true)
+	entries := r.entries
+	if bytes.Compare(r.end, end) > 0 {
+		entries = entries[:r.findOffset(end)]
+	}
+	if bytes.Compare(r.start, start) < 0 {
+		entries = entries[min(r.findOffset(start), len(entries)):]
+	}
+	return entries
+}
+
 // Cache is a set of disjoint runs. Calls of Read may be concurrent; the caller excludes them from all other calls.
 type Cache struct {
 	runs                 *btreemap.BTreeMap[[]byte, *run] // by start
@@ -79,19 +92,29 @@ func (c *Cache) Read(start, end []byte, visit func(entries []byte) bool) (gapSta
 		if bytes.Compare(next.start, position) > 0 {
 			return position, next.start, true
 		}
-		entries := next.entries
-		if bytes.Compare(next.end, end) > 0 {
-			entries = entries[:next.findOffset(end)]
-		}
-		if bytes.Compare(next.start, start) < 0 {
-			entries = entries[min(next.findOffset(start), len(entries)):]
-		}
-		if next.wasRead.Store(true); !visit(entries) {
+		if !visit(next.readEntries(start, end)) {
 			return nil, nil, false
 		}
 		position = next.end
 	}
 	return position, end, bytes.Compare(position, end) < 0
+}
+
+// ReadReverse is Read from end to start. The entries within each part still ascend.
+func (c *Cache) ReadReverse(start, end []byte, visit func(entries []byte) bool) (gapStart, gapEnd []byte, hasGap bool) {
+	position := end
+	for _, next := range c.runs.Descend(btreemap.LT(end), btreemap.Min[[]byte]()) {
+		if bytes.Compare(position, start) <= 0 || bytes.Compare(next.end, start) <= 0 {
+			break
+		} else if bytes.Compare(next.end, position) < 0 {
+			return next.end, position, true
+		}
+		if !visit(next.readEntries(start, end)) {
+			return nil, nil, false
+		}
+		position = next.start
+	}
+	return start, position, bytes.Compare(start, position) < 0
 }
 
 // findRun returns the run that covers key, or nil.

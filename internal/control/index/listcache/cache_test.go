@@ -46,11 +46,22 @@ func readEntries(c *Cache, start, end []byte) (entries, cachedEnd []byte) {
 	return entries, end
 }
 
+func readEntriesInReverse(c *Cache, start, end []byte) (entries, cachedStart []byte) {
+	_, gapEnd, hasGap := c.ReadReverse(start, end, func(part []byte) bool {
+		entries = slices.Concat(part, entries)
+		return true
+	})
+	if hasGap {
+		return entries, gapEnd
+	}
+	return entries, start
+}
+
 func TestCachedSpansFollowWritesAndConcurrentFills(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		type scan struct {
-			fill         *Fill
-			end, entries []byte
+			fill                *Fill
+			start, end, entries []byte
 		}
 		c, heads, version := New(rapid.SampledFrom([]int{0, 20_000, 1 << 20}).Draw(t, "capacity")), map[string][]byte{}, uint64(0)
 		var scans []*scan
@@ -72,20 +83,23 @@ func TestCachedSpansFollowWritesAndConcurrentFills(t *testing.T) {
 			},
 			"start fill": func(t *rapid.T) {
 				start, end := drawSpan(t)
-				scans = append(scans, &scan{c.StartFill(start, end), end, scanHeads(t, heads, start, end)})
+				scans = append(scans, &scan{c.StartFill(start, end), start, end, scanHeads(t, heads, start, end)})
 			},
 			"finish fill": func(t *rapid.T) {
 				if len(scans) == 0 {
 					t.Skip()
 				}
 				index := rapid.IntRange(0, len(scans)-1).Draw(t, "scan")
-				c.FinishFill(scans[index].fill, scans[index].end, scans[index].entries)
+				c.FinishFill(scans[index].fill, scans[index].start, scans[index].end, scans[index].entries)
 				scans = slices.Delete(scans, index, index+1)
 			},
 			"": func(t *rapid.T) {
 				start, end := drawSpan(t)
 				entries, cachedEnd := readEntries(c, start, end)
 				require.True(t, bytes.Equal(scanHeads(t, heads, start, cachedEnd), entries))
+				entries, cachedStart := readEntriesInReverse(c, start, end)
+				require.True(t, bytes.Equal(scanHeads(t, heads, cachedStart, end), entries))
+				require.Equal(t, bytes.Equal(cachedEnd, end), bytes.Equal(cachedStart, start))
 				byteCount := 0
 				for _, cached := range c.runs.Ascend(btreemap.Min[[]byte](), btreemap.Max[[]byte]()) {
 					require.True(t, bytes.Equal(scanHeads(t, heads, cached.start, cached.end), cached.entries))
@@ -105,7 +119,7 @@ func TestDeletedKeysLeaveNoRuns(t *testing.T) {
 		for number := range keyCount {
 			heads[string(makeKey(number))] = makeHead(t, 1, 0)
 		}
-		c.FinishFill(c.StartFill(start, end), end, scanHeads(t, heads, start, end))
+		c.FinishFill(c.StartFill(start, end), start, end, scanHeads(t, heads, start, end))
 		require.Greater(t, c.runs.Len(), 50)
 		for number := range keyCount {
 			if !isAscending {
@@ -124,7 +138,7 @@ func TestClearVoidsFillsInProgress(t *testing.T) {
 	c, start, end := New(1<<20), makeKey(0), makeKey(1)
 	fill := c.StartFill(start, end)
 	c.Clear()
-	c.FinishFill(fill, end, nil)
+	c.FinishFill(fill, start, end, nil)
 	_, cachedEnd := readEntries(c, start, end)
 	require.Equal(t, start, cachedEnd)
 }

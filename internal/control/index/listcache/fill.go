@@ -28,18 +28,19 @@ func (c *Cache) StartFill(start, end []byte) *Fill {
 	return fill
 }
 
-// FinishFill takes the entries of all live keys from the fill's start to scannedEnd, which is nil if the scan failed.
-func (c *Cache) FinishFill(fill *Fill, scannedEnd, entries []byte) {
+// FinishFill takes the ascending entries of all live keys in [start, end), which is a part of the fill's span. That is
+// empty if the scan failed.
+func (c *Cache) FinishFill(fill *Fill, start, end, entries []byte) {
 	index := slices.Index(c.fills, fill)
 	if index < 0 {
 		return
 	}
 	c.fills = slices.Delete(c.fills, index, index+1)
-	last := c.findLastRun(btreemap.LT(scannedEnd))
-	if bytes.Compare(fill.start, scannedEnd) >= 0 || last != nil && bytes.Compare(last.end, fill.start) > 0 {
+	last := c.findLastRun(btreemap.LT(end))
+	if bytes.Compare(start, end) >= 0 || last != nil && bytes.Compare(last.end, start) > 0 {
 		return // The span is empty, or another fill has cached a part of it.
 	}
-	c.insertRuns(fill.start, bytes.Clone(scannedEnd), entries)
+	c.insertRuns(bytes.Clone(start), bytes.Clone(end), entries)
 	// Any other run that a change reaches has had it, and the later ones, before.
 	for _, next := range fill.changes {
 		c.replaceEntry(next.key, next.entry)

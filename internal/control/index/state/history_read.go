@@ -50,7 +50,7 @@ func (s *Snapshot) ReadHistory(request *wire.ReadHistoryRequest, clock clocks.Re
 	if request.AsOfMs == 0 {
 		return response, s.listVersions(request, response)
 	}
-	return response, s.scanPastHeads(span, request.AsOfMs, func(_, head []byte) bool {
+	return response, s.scanPastHeads(span, request.AsOfMs, false, func(_, head []byte) bool {
 		response.Head = bytes.Clone(head)
 		return false
 	})
@@ -96,9 +96,9 @@ func (s *Snapshot) listVersions(request *wire.ReadHistoryRequest, response *wire
 	return s.Iterator.Error()
 }
 
-// scanPastHeads visits, in order, each key of span that has a head or a record, until visit returns false. head is the
+// scanPastHeads visits, in either order, each key of span that has a head or a record, until visit returns false. head is the
 // one at asOfMs, and empty if the key was absent or had expired.
-func (s *Snapshot) scanPastHeads(span *wire.Span, asOfMs int64, visit func(key, head []byte) bool) (err error) {
+func (s *Snapshot) scanPastHeads(span *wire.Span, asOfMs int64, isReverse bool, visit func(key, head []byte) bool) (err error) {
 	heads, headBounds, recordBounds := s.Iterator, store.GetHeadBounds(span), store.GetHistoryBounds(span)
 	records, err := heads.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: recordBounds.Lower, UpperBound: recordBounds.Upper}})
 	if err != nil {
@@ -106,19 +106,21 @@ func (s *Snapshot) scanPastHeads(span *wire.Span, asOfMs int64, visit func(key, 
 	}
 	defer func() { err = errors.Join(err, heads.Error(), records.Close()) }()
 	heads.SetBounds(headBounds.Lower, headBounds.Upper)
-	for hasHead, hasRecord := heads.First(), records.First(); hasHead || hasRecord; {
-		var key, record []byte
+	for hasHead, hasRecord := store.SeekFirst(heads, isReverse), store.SeekFirst(records, isReverse); hasHead || hasRecord; {
+		var recordedKey, record []byte
 		if hasRecord {
-			key = store.ParseHistoryKey(records.Key()).Key
+			recordedKey = store.ParseHistoryKey(records.Key()).Key
 		}
-		if hasHead && (!hasRecord || bytes.Compare(heads.Key()[1:], key) < 0) {
+		key := recordedKey
+		if hasHead && (!hasRecord || bytes.Compare(heads.Key()[1:], key) < 0 != isReverse) {
 			key = heads.Key()[1:]
 		}
 		isCurrent, laterChanges := hasHead && bytes.Equal(key, heads.Key()[1:]), store.GetLaterChangeBounds(key, asOfMs)
-		if hasRecord && bytes.Compare(records.Key(), laterChanges.Lower) < 0 {
+		// A scan in reverse arrives at a key's last record, and any other at its first.
+		if hasRecord && bytes.Compare(records.Key(), laterChanges.Lower) < 0 != isReverse {
 			hasRecord = records.SeekGE(laterChanges.Lower)
 		}
-		hasChanged := hasRecord && bytes.Compare(records.Key(), laterChanges.Upper) < 0
+		hasChanged := hasRecord && bytes.Compare(laterChanges.Lower, records.Key()) <= 0 && bytes.Compare(records.Key(), laterChanges.Upper) < 0
 		if hasChanged {
 			record, err = records.ValueAndErr()
 		} else if isCurrent {
@@ -131,11 +133,13 @@ func (s *Snapshot) scanPastHeads(span *wire.Span, asOfMs int64, visit func(key, 
 		if err = cmp.Or(err, heads.Error(), records.Error()); err != nil || !visit(key, head) {
 			return err
 		}
-		if hasChanged {
+		if isReverse && bytes.Equal(key, recordedKey) {
+			hasRecord = records.SeekLT(store.GetHistoryBounds(&wire.Span{Start: key}).Lower)
+		} else if hasChanged {
 			hasRecord = records.SeekGE(laterChanges.Upper)
 		}
 		if isCurrent {
-			hasHead = heads.Next()
+			hasHead = store.SeekNext(heads, isReverse)
 		}
 	}
 	return nil
@@ -145,9 +149,9 @@ func (s *Snapshot) scanPastHeads(span *wire.Span, asOfMs int64, visit func(key, 
 // same heads for that time.
 func (m *Machine) ScanPastEntries(p *ListPage) error {
 	return m.ReadSnapshot(func(s *Snapshot) (err error) {
-		statedEnd, end := p.findEnd(&s.Summary)
-		span, asOfMs := &wire.Span{Start: p.Response.NextStart, End: end}, p.request.AsOfMs
-		if bytes.Compare(span.Start, end) < 0 {
+		rest, finalPosition := p.findRest(&s.Summary)
+		span, asOfMs := &wire.Span{Start: rest.start, End: rest.end}, p.request.AsOfMs
+		if bytes.Compare(rest.start, rest.end) < 0 {
 			_, p.Response.HistoryRefusal, err = s.checkHistory(span, asOfMs, p.Clock)
 		}
 		if p.IsComplete = p.Response.HistoryRefusal != nil; err != nil || p.IsComplete {
@@ -155,10 +159,11 @@ func (m *Machine) ScanPastEntries(p *ListPage) error {
 		}
 		var entry wire.ListEntry
 		hasStopped, sliceEnd := false, p.scanCount+maxSliceScanCount
-		scanErr := s.scanPastHeads(span, asOfMs, func(key, head []byte) bool {
+		scanErr := s.scanPastHeads(span, asOfMs, p.request.IsReverse, func(key, head []byte) bool {
 			switch {
 			case p.scanCount == sliceEnd:
-				hasStopped, p.Response.NextStart, p.IsComplete = true, bytes.Clone(key), p.scanCount >= MaxListScanCount
+				p.stopBefore(key)
+				hasStopped, p.IsComplete = true, p.scanCount >= MaxListScanCount
 			case len(head) == 0:
 				p.scanCount++
 			default:
@@ -168,7 +173,7 @@ func (m *Machine) ScanPastEntries(p *ListPage) error {
 			return !hasStopped
 		})
 		if !hasStopped {
-			p.Response.NextStart, p.IsComplete = statedEnd, true
+			p.Response.NextStart, p.IsComplete = finalPosition, true
 		}
 		return errors.Join(err, scanErr)
 	})

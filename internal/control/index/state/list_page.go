@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/keyspan"
@@ -37,26 +38,50 @@ type ListPage struct {
 	request   *wire.ListKeysRequest
 	packer    wire.ListPacker
 	scanCount int
-	gapEnd    []byte // of the uncached span that starts at the position
+	gap       keyBounds // the uncached span at the position
+	reversed  []byte    // the cached entries in progress
 	err       error
 }
+
+// keyBounds has the index keys [start, end).
+type keyBounds struct{ start, end []byte }
 
 // NewListPage returns an empty page. The caller may pass its Response.Entries to buffer.Put.
 func NewListPage(request *wire.ListKeysRequest, clock clocks.Reading) *ListPage {
 	p := &ListPage{request: request, Clock: clock}
-	p.Response.NextStart = request.Start
+	if p.Response.NextStart = request.Start; request.IsReverse {
+		p.Response.NextStart = request.End
+	}
 	return p
 }
 
-// findEnd returns the end of the owned part of the rest of the request, as a response states it and as a bound.
-func (p *ListPage) findEnd(state *Summary) (statedEnd, end []byte) {
-	statedEnd = p.Response.NextStart
-	if owned := state.GetOwnedSpans().Find(statedEnd); owned != nil {
-		if statedEnd = keyspan.MinEnd(p.request.End, owned.End); len(statedEnd) == 0 {
-			return nil, store.KeyAfterAll
+// findRest returns the keys of the request that follow the position, as far as they are owned, and the position after them.
+func (p *ListPage) findRest(state *Summary) (rest keyBounds, finalPosition []byte) {
+	position := p.Response.NextStart
+	rest = keyBounds{position, position}
+	if p.request.IsReverse {
+		if owned := state.GetOwnedSpans().FindBefore(position); owned != nil {
+			if rest.start = p.request.Start; bytes.Compare(owned.Start, p.request.Start) > 0 {
+				rest.start = owned.Start
+			}
+		}
+		return rest, rest.start
+	}
+	if owned := state.GetOwnedSpans().Find(position); owned != nil {
+		if rest.end = keyspan.MinEnd(p.request.End, owned.End); len(rest.end) == 0 {
+			return keyBounds{position, store.KeyAfterAll}, nil
 		}
 	}
-	return statedEnd, statedEnd
+	return rest, rest.end
+}
+
+// stopBefore makes key the next one that the page would cover.
+func (p *ListPage) stopBefore(key []byte) {
+	if p.request.IsReverse {
+		p.Response.NextStart = slices.Concat(key, []byte{0})
+	} else {
+		p.Response.NextStart = bytes.Clone(key)
+	}
 }
 
 // addEntry reports false if the page ends before entry, or has failed there.
@@ -82,7 +107,7 @@ func (p *ListPage) addEntry(entry wire.ListEntry, timeMs int64) bool {
 		p.Response.Entries = p.packer.AppendEntry(p.Response.Entries, entry)
 		return true
 	}
-	p.Response.NextStart = bytes.Clone(entry.GetIndexKey())
+	p.stopBefore(entry.GetIndexKey())
 	return false
 }
 
@@ -94,20 +119,33 @@ func (m *Machine) ReadCachedEntries(p *ListPage) error {
 	if p.err = m.checkReadable(); p.err != nil {
 		return p.err
 	}
-	statedEnd, end := p.findEnd(&m.published)
+	bounds, finalPosition := p.findRest(&m.published)
 	hasStopped := false
-	gapStart, gapEnd, hasGap := m.lists.Read(p.Response.NextStart, end, func(entries []byte) bool {
+	visit := func(entries []byte) bool {
+		if p.request.IsReverse {
+			p.reversed = wire.AppendReversedEntries(p.reversed[:0], entries)
+			entries = p.reversed
+		}
 		for entry, rest := wire.CutListEntry(entries); entry != nil && !hasStopped; entry, rest = wire.CutListEntry(rest) {
 			hasStopped = !p.addEntry(entry, m.published.TimeMs)
 		}
 		return !hasStopped
-	})
+	}
+	var hasGap bool
+	var gapPosition []byte
+	if p.request.IsReverse {
+		p.gap.start, p.gap.end, hasGap = m.lists.ReadReverse(bounds.start, bounds.end, visit)
+		gapPosition = p.gap.end
+	} else {
+		p.gap.start, p.gap.end, hasGap = m.lists.Read(bounds.start, bounds.end, visit)
+		gapPosition = p.gap.start
+	}
 	switch {
 	case hasStopped:
 	case !hasGap:
-		p.Response.NextStart, p.IsComplete = statedEnd, true
+		p.Response.NextStart, p.IsComplete = finalPosition, true
 	default:
-		p.Response.NextStart, p.gapEnd, p.IsComplete = gapStart, gapEnd, p.KeyCount >= int(p.request.Limit)
+		p.Response.NextStart, p.IsComplete = gapPosition, p.KeyCount >= int(p.request.Limit)
 	}
 	return p.err
 }
@@ -118,57 +156,64 @@ func (m *Machine) ScanEntries(p *ListPage) error {
 		return err
 	}
 	m.mutex.Lock()
-	fill := m.lists.StartFill(p.Response.NextStart, p.gapEnd)
+	fill := m.lists.StartFill(p.gap.start, p.gap.end)
 	m.mutex.Unlock()
-	var scannedEnd []byte
+	var scanned keyBounds
 	entries := buffer.Get(maxSliceScanCount * typicalEntryBytes)[:0]
 	err := m.ReadSnapshot(func(s *Snapshot) (err error) {
-		scannedEnd, entries, err = s.scanGap(p, entries)
+		scanned, entries, err = s.scanGap(p, entries)
 		return err
 	})
 	if err != nil {
-		scannedEnd = nil
+		scanned = keyBounds{}
+	} else if descending := entries; p.request.IsReverse {
+		entries = wire.AppendReversedEntries(buffer.Get(len(descending))[:0], descending)
+		buffer.Put(descending)
 	}
 	m.mutex.Lock()
-	m.lists.FinishFill(fill, scannedEnd, entries)
+	m.lists.FinishFill(fill, scanned.start, scanned.end, entries)
 	m.mutex.Unlock()
 	buffer.Put(entries)
 	return cmp.Or(err, p.err)
 }
 
-// scanGap extends the page, and appends the entries from its old position to scannedEnd. It omits those that have
-// expired, because group time goes back only in an entry that clears the cache.
-func (s *Snapshot) scanGap(p *ListPage, entries []byte) (scannedEnd, _ []byte, _ error) {
-	statedEnd, end := p.findEnd(&s.Summary)
-	if scannedEnd = end; bytes.Compare(p.gapEnd, end) < 0 {
-		scannedEnd = p.gapEnd
+// scanGap extends the page, and appends the entries of the keys that it has scanned, in the page's order. It omits those
+// that have expired, because group time goes back only in an entry that clears the cache.
+func (s *Snapshot) scanGap(p *ListPage, entries []byte) (scanned keyBounds, _ []byte, _ error) {
+	rest, finalPosition := p.findRest(&s.Summary)
+	scanned = keyBounds{
+		slices.MaxFunc([][]byte{rest.start, p.gap.start}, bytes.Compare), slices.MinFunc([][]byte{rest.end, p.gap.end}, bytes.Compare),
 	}
 	var headErr error
 	hasStopped, sliceEnd := false, p.scanCount+maxSliceScanCount
-	heads := store.Bounds{Lower: store.AppendHeadKey(nil, p.Response.NextStart), Upper: store.AppendHeadKey(nil, scannedEnd)}
-	err := s.scanHeads(heads, func(databaseKey, head []byte) bool {
-		if p.scanCount == sliceEnd {
-			scannedEnd = bytes.Clone(databaseKey[1:])
+	heads := store.Bounds{Lower: store.AppendHeadKey(nil, scanned.start), Upper: store.AppendHeadKey(nil, scanned.end)}
+	err := store.ScanInOrder(s.Iterator, heads, p.request.IsReverse, func(databaseKey, record []byte) bool {
+		key := databaseKey[1:]
+		if hasStopped = p.scanCount == sliceEnd; hasStopped {
+			p.stopBefore(key)
 			return false
 		}
 		var extended []byte
-		if extended, headErr = store.AppendListEntry(entries, databaseKey[1:], head); headErr != nil {
+		if extended, headErr = store.AppendListEntry(entries, key, s.codec.Decode(key, record)); headErr != nil {
 			return false
 		}
 		entry := wire.ListEntry(extended[len(entries):])
-		if hasStopped = !p.addEntry(entry, s.TimeMs); hasStopped {
-			scannedEnd = p.Response.NextStart
-		} else if !store.IsExpired(entry.GetExpiresAtMs(), s.TimeMs) {
+		if hasStopped = !p.addEntry(entry, s.TimeMs); !hasStopped && !store.IsExpired(entry.GetExpiresAtMs(), s.TimeMs) {
 			entries = extended
 		}
 		return !hasStopped
 	})
+	farBound, restBound := &scanned.end, rest.end
+	if p.request.IsReverse {
+		farBound, restBound = &scanned.start, rest.start
+	}
 	switch {
 	case hasStopped:
-	case bytes.Equal(scannedEnd, end):
-		p.Response.NextStart, p.IsComplete = statedEnd, true
+		*farBound = p.Response.NextStart
+	case bytes.Equal(*farBound, restBound):
+		p.Response.NextStart, p.IsComplete = finalPosition, true
 	default:
-		p.Response.NextStart = scannedEnd
+		p.Response.NextStart = *farBound
 	}
-	return scannedEnd, entries, errors.Join(err, headErr)
+	return scanned, entries, errors.Join(err, headErr)
 }
