@@ -31,7 +31,7 @@ func createScopedToken(t *testing.T, parent, fields string, headers ...string) s
 }
 
 // newLinkRequest has the token in its URL. target has a query or ends with ?.
-func newLinkRequest(t *testing.T, token, method, target, content string, headers ...string) *http.Request {
+func newLinkRequest(t testing.TB, token, method, target, content string, headers ...string) *http.Request {
 	t.Helper()
 	request := newRequest(t, "", method, target+"&access_token="+token, content, headers...)
 	request.Header.Del("Authorization")
