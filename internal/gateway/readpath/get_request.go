@@ -20,6 +20,8 @@ type GetRequest struct {
 	IfRange VersionSet
 	// MaxValueSize, unless 0, is the size of the largest value that the response can carry.
 	MaxValueSize int
+	// AsOfMs, unless 0, selects the version that was live at that group time. Only GetAndWait takes it.
+	AsOfMs int64
 }
 
 // VersionSet is the operand of a condition.
