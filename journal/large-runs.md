@@ -5,3 +5,44 @@
 Does a fifth of the deployment, with 133 million keys per index group and 10 million bodies per storage node, survive a gateway's crash, a stalled group and the loss of a domain at its peak of 64,000 requests/s?
 One machine cannot answer that: the 15 index replicas need 240 GB of disk, the 120 storage nodes 73 GB of memory, and a repair must compete with requests for real links.
 The smallest cluster has one replica per control machine, because a machine's disk has 32 GiB: 18 control machines, 6 gateways, 24 storage machines and 4 generators.
+
+## The first run
+
+960fa76e ran for 43 minutes on 142 cores, which cost 104 core-hours. A control machine had 3 cores and 12 GiB for a replica of 16 GB, with `--cache 2GiB`; five storage nodes shared 2 cores and 8 GiB, which is 40% of the planned memory.
+Hosts withheld 0 to 7% of a role's time, and up to 23% of one machine's. `probe-network` had a p50 of 9 to 12 ms and a p99 of 24 to 54 ms. **The answer was no.** No answer was wrong, and both recorded histories kept every promise.
+
+| step | result |
+|---|---|
+| fill | 189 to 282 s per replica, and 52 to 89 s per five storage nodes, as extrapolated |
+| start of everything | A store opened in 20 s. The cluster was healthy after 7 minutes, in which each replica listed 370,000 references/s on one of its idle cores. |
+| 64,000 requests/s, cold | **A third was refused, on machines that were half idle** |
+| 48,000/s, a gateway's crash | 822 requests in flight failed; healthy 5 s after its restart |
+| a majority of one group stops for 20 s | The other groups were served. Refusals went on for 100 s, because a cold follower took over. 112 placement groups stayed degraded for minutes. |
+| a domain is lost | Repair copied 250,000 bodies/s of 200 million, and 1 million/s without load. **Three storage nodes were killed for lack of memory,** so one placement group had no running holder until they were started. |
+| 20 minutes after that loss | 794 of 2,048 placement groups were still degraded, with nothing left to copy, and neither index voter had been replaced |
+
+In the 560 s with faults, 3.9% of the requests of `bench` failed, and none of the 605,202 calls of the Go clients, which retry. That part ran with `GOMAXPROCS=16` on the control nodes, for the next reason.
+
+## Disk reads occupied the processors
+
+Two thirds of the lookups missed the head cache, and half of those read the disk, for 0.11 ms each. A trace showed 15 runnable goroutines on a leader that used 1.3 of its 3 cores.
+A goroutine in a system call keeps its processor until the runtime's monitor takes it, and the timer slack that saves the monitor's wakeups (`tuning.RelaxTimers`) lets it look only every 0.4 ms.
+So three reads in flight stopped the process. A batch also read its keys one after another, and a put waited 217 ms for the previous heads of its entry.
+
+| option | result |
+|---|---|
+| `GOMAXPROCS=16` | 60,800 correct/s in place of 45,700, one run each. Idle processors cost wakeups wherever the index fits in memory, and a batch stays serial. |
+| Two passes, of which the first only starts the reads | Not built. Pebble passes no context to a file, so the pass would be a property of the thread, and its errors would travel through Pebble. |
+| **Chosen:** a read that `RWF_NOWAIT` refuses starts its transfer and yields; a batch that has met one continues with up to 16 iterators | below |
+
+Six runs of 25 s at 64,000/s alternated on that cluster, each 20 s after a rolling restart of the control nodes, so every leader had empty caches of its own. The page cache warmed from run to run.
+
+| | correct/s | get p50, ms | p99 of absent keys, ms | put p50, ms |
+|---|---|---|---|---|
+| before | 41,079; 63,366; 62,094 | 569; 35; 36 | 3,670; 1,450; 823 | 279; 61; 62 |
+| after | 62,403; 62,232; 63,705 | 39; 24; 27 | 700; 342; 371 | 72; 48; 56 |
+
+So the change halves the tail and ends the collapse of a cold leader, but a leader with a warm page cache gains no throughput. A minute later it served all but 36 of 2.2 million requests, with a get p50 of 21 ms and a p99 of 101.
+A miss then costs 75 to 90 µs of CPU time, of which the system calls are a quarter. The rest is spread over the tables of all sublevels: opening an iterator, its range deletions, its filter, and the caches' own lookups.
+
+Wrong guesses: that the gateways' windows were too small for the distance, since the refusals came from them; and that Pebble's cache lock was contended, since the trace charged the waits to its release.
