@@ -77,9 +77,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: copyValue
-      summary: Put a value that the tenant stores, without an upload
+      summary: Put a value that the tenant stores, without an upload, or increment the key
       tags: [tenant]
       parameters:
+        - $ref: "#/components/parameters/Increment"
         - $ref: "#/components/parameters/FromKey"
         - $ref: "#/components/parameters/FromHash"
         - $ref: "#/components/parameters/Metadata"
@@ -92,7 +93,7 @@ paths:
         - $ref: "#/components/parameters/RenewDeadline"
         - $ref: "#/components/parameters/RenewAffinity"
       responses:
-        "200": {$ref: "#/components/responses/WriteResult"}
+        "200": {$ref: "#/components/responses/CopyOrCounter"}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: renewExpiry
@@ -184,9 +185,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: copyValueByQuery
-      summary: Put a value that the tenant stores, without an upload
+      summary: Put a value that the tenant stores, without an upload, or increment the key
       tags: [tenant]
       parameters:
+        - $ref: "#/components/parameters/Increment"
         - $ref: "#/components/parameters/FromKey"
         - $ref: "#/components/parameters/FromHash"
         - $ref: "#/components/parameters/Metadata"
@@ -199,7 +201,7 @@ paths:
         - $ref: "#/components/parameters/RenewDeadline"
         - $ref: "#/components/parameters/RenewAffinity"
       responses:
-        "200": {$ref: "#/components/responses/WriteResult"}
+        "200": {$ref: "#/components/responses/CopyOrCounter"}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: renewExpiryByQuery
@@ -378,6 +380,37 @@ paths:
       responses:
         "101":
           description: Frames follow in both directions.
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/atomic:
+    parameters:
+      - $ref: "#/components/parameters/TenantID"
+      - $ref: "#/components/parameters/ServerTiming"
+      - $ref: "#/components/parameters/Timeout"
+    post:
+      operationId: writeAtomically
+      summary: Apply all puts and deletes if all checks hold, and otherwise none
+      description: It gets 409 unless the tenant has has_atomic_writes.
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/WriteDeadline"
+        - $ref: "#/components/parameters/RenewDeadline"
+        - $ref: "#/components/parameters/RenewAffinity"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AtomicWrite"}
+      responses:
+        "200":
+          description: The write is committed. Every put has this version.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version]
+                properties: {version: {$ref: "#/components/schemas/Version"}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/tokens:
@@ -1112,6 +1145,13 @@ components:
       description: A control or storage node. The default is this gateway.
       schema: {type: string}
     FromKey: {name: from_key, in: query, description: The key to copy. It excludes from_hash., schema: {type: string}}
+    Increment:
+      name: increment
+      in: query
+      description: |
+        Adds this to the key's decimal 64-bit integer, which is 0 for an absent key. Another value, or an overflow, gets 409.
+        ttl applies only to a new key. It excludes from_key, from_hash, expires_at, X-Metadata and conditions.
+      schema: {type: integer, format: int64}
     FromHash: {name: from_hash, in: query, description: The hash of a value of the tenant., schema: {type: string}}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     TokenID: {name: id, in: path, required: true, schema: {type: string}}
@@ -1218,6 +1258,17 @@ components:
             type: object
             required: [version, expires_at]
             properties: {version: {type: string}, expires_at: {type: integer, format: int64, nullable: true}}
+    CopyOrCounter:
+      description: The write is committed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [version]
+            properties:
+              version: {$ref: "#/components/schemas/Version"}
+              expires_at: {type: integer, format: int64, nullable: true, description: Of a copy.}
+              value: {type: integer, format: int64, description: The key's value directly after an increment.}
     Deletion:
       description: The listed versions are gone.
       content:
@@ -1255,7 +1306,7 @@ components:
       headers:
         X-Request-Id: {$ref: "#/components/headers/RequestID"}
         X-Certkv-Error: {required: true, description: "The error's code. A 404 or 503 without it is a proxy's.", schema: {type: string}}
-        X-Result-Stored: {description: "1 on the 404 of a copy or renewal if all attempts with its Idempotency-Key have this result.", schema: {type: string}}
+        X-Result-Stored: {description: "1 on the 404 of a copy or renewal, or the 409 of an increment, if all attempts with its Idempotency-Key have this result.", schema: {type: string}}
         Retry-After: {description: "Seconds, with 429 and 503.", schema: {type: integer}}
       content:
         application/json:
@@ -1311,6 +1362,32 @@ components:
       required: [error]
       properties:
         error: {$ref: "#/components/schemas/ErrorDetail"}
+        failed_checks: {type: array, items: {$ref: "#/components/schemas/Check"}, description: "With the 412 of an atomic write, as they were sent."}
+    Check:
+      type: object
+      required: [key, version]
+      properties:
+        key: {$ref: "#/components/schemas/Key"}
+        version: {type: string, pattern: "^[0-9]+$", nullable: true, description: Null requires that the key is absent.}
+    AtomicWrite:
+      type: object
+      description: Has 1 to 100 distinct keys, and values of up to 1 MiB together. A key may be both checked and written.
+      properties:
+        checks: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Check"}}
+        deletes: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/Key"}}
+        puts:
+          type: array
+          maxItems: 100
+          items:
+            type: object
+            required: [key, value]
+            properties:
+              key: {$ref: "#/components/schemas/Key"}
+              value: {type: string}
+              base64: {type: boolean, description: Whether value is base64.}
+              content_type: {type: string}
+              metadata: {nullable: true, description: "Any JSON value of up to 1,024 bytes."}
+              ttl: {type: integer, format: int64, minimum: 1, description: Seconds.}
     ErrorDetail:
       type: object
       required: [code, message]

@@ -39,7 +39,7 @@ var (
 	ErrForbidden = transport.ErrForbidden
 	// ErrNotFound means that the key is absent.
 	ErrNotFound = transport.ErrNotFound
-	// ErrConflict means that an admin request contradicts the cluster's state.
+	// ErrConflict means that a request contradicts the state of the key, the tenant or the cluster.
 	ErrConflict = transport.ErrConflict
 	// ErrPreconditionFailed means that a write's condition did not hold.
 	ErrPreconditionFailed = transport.ErrPreconditionFailed

@@ -30,6 +30,7 @@ func TestKeysOnRealCluster(t *testing.T) {
 	checkKeyCommands(t, sh)
 	checkWaitsAndChanges(t, sh, tenant)
 	checkExportRoundTrip(t, sh, tenant)
+	checkIncrementsAndAtomicWrites(t, sh)
 }
 
 func TestUnknownOutcomePrintsATokenThatRepeatsTheWrite(t *testing.T) {

@@ -55,6 +55,7 @@ func newRootCommand(arguments []string) *cobra.Command {
 		SilenceUsage: true, SilenceErrors: true, PersistentPreRunE: refuseEmptyFlags,
 	}
 	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newCopyKeyCommand(), newRenewExpiryCommand(), newDeleteCommand(), newDeletePrefixCommand(),
+		newIncrementCommand(), newAtomicCommand(),
 		newListCommand(), newWatchCommand(),
 		newScopedTokenCommand(), newUsageCommand(), newImportCommand(), newExportCommand())
 	if selected, _, _ := root.Find(arguments); selected != root {

@@ -15,6 +15,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/corvane/certkv/client"
+	"github.com/corvane/certkv/internal/encoding/atomicjson"
 	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpapi"
@@ -35,7 +36,7 @@ var (
 	nativeProtocol = protocol{serveNative, writeNativeError}
 
 	// keylessPaths are the other tenant routes. No admin route is among them, whatever the token.
-	keylessPaths = []string{listPath, changesPath, tokensPath, "/v1/usage"}
+	keylessPaths = []string{listPath, changesPath, tokensPath, atomicjson.Path, "/v1/usage"}
 
 	// A get with one of uncachedHeaders goes to a gateway as it is.
 	uncachedHeaders = []string{"If-Match", "If-None-Match", "Range", "Origin", attribute.CachedHashHeader, attribute.RenewConfirmationHeader, "X-Server-Timing"}

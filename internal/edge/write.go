@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/encoding/atomicjson"
 	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 	"github.com/corvane/certkv/internal/gateway/limits"
@@ -46,6 +47,19 @@ func (c *call) sendWrite(key string, request *transport.Request) (response *tran
 			header.Set(idempotencyKeyHeader, attribute.SingleCallKeyPrefix+rand.Text())
 		}
 	}
-	defer c.server.invalidateKey(session.getCacheKey(key))
+	for _, written := range listWrittenKeys(key, request) {
+		defer c.server.invalidateKey(session.getCacheKey(written))
+	}
 	return session.send(c.ctx, request)
+}
+
+// listWrittenKeys returns an empty key if the request may write any. A gateway of a later release may accept an atomic
+// write that this process cannot decode.
+func listWrittenKeys(key string, request *transport.Request) []string {
+	if request.Target == atomicjson.Path {
+		if write, err := atomicjson.Decode(request.Body); err == nil {
+			return write.ListWrittenKeys()
+		}
+	}
+	return []string{key}
 }

@@ -82,6 +82,13 @@ func (c *clientProcess) readAllKeys() (map[body.StorageID]bool, error) {
 			referenced[head.GetBodyRef().StorageID] = true
 		}
 	}
+	for _, target := range c.history.counters {
+		if head, err := c.readCounter(target); err != nil {
+			return nil, err
+		} else if head != nil {
+			referenced[head.GetBodyRef().StorageID] = true
+		}
+	}
 	for keys := range slices.Chunk(c.history.keys, keysPerTenant) {
 		if err := c.executeScan(keys[0]); err != nil {
 			return nil, fmt.Errorf("the final scan failed: %w", err)

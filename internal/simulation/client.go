@@ -34,6 +34,12 @@ func (w *world) startClients() {
 	for range clientCount {
 		w.client.startCoroutine(w.client.runClient)
 	}
+	for range atomicClientCount {
+		w.client.startCoroutine(w.client.runAtomicClient)
+	}
+	for range counterClientCount {
+		w.client.startCoroutine(w.client.runCounterClient)
+	}
 	for range feedClientCount {
 		w.client.startCoroutine(w.client.runFeedClient)
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -69,7 +70,7 @@ func (c *clientProcess) attemptWrite(o *operation, options writepath.Options) ou
 		return outcomeUnknown
 	case failure.Kind == apierror.KindConditionFailed || o.kind == kindExpiryUpdate && errors.Is(err, apierror.ErrNotFound):
 		return outcomeConditionFailed
-	case failure.Kind == apierror.KindInvalid || failure.Kind == apierror.KindKeyReused:
+	case failure.Kind == apierror.KindInvalid || failure.Kind == apierror.KindKeyReused || strings.HasPrefix(failure.Code, "value_"):
 		c.reportViolation(NoInternalFailure, "%s was refused as invalid: %v", o, err)
 	}
 	c.recordEvent("write attempt refused "+failure.Code, "operation", o.id, "error", err)
@@ -83,6 +84,10 @@ func (o *operation) callGateway(request *gateway.Operation, key []byte, options 
 	writer, err := request.OpenWriter(inflight.ActionWrite)
 	requireNoError(err)
 	switch {
+	case o.atomicWrite != nil:
+		return nil, o.atomicWrite.sendWrite(writer, options)
+	case o.counter != nil:
+		return nil, o.counter.sendIncrement(o, writer, key, options)
 	case o.kind == kindDelete:
 		return nil, writer.Delete(key, options)
 	case o.kind == kindExpiryUpdate:

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -36,6 +35,7 @@ var (
 	verifyExportMethod    = newIndexMethod((*index.Service).VerifyExport)
 	suggestSpanMethod     = newIndexMethod((*index.Service).SuggestSpan)
 	getGroupStatsMethod   = newIndexMethod((*index.Service).GetGroupStats)
+	takeTurnMethod        = newIndexMethod((*index.Service).TakeTurn)
 	getGroupTimeMethod    = newIndexMethod((*index.Service).GetGroupTime)
 	reportClockMethod     = newIndexMethod((*index.Service).ReportClock)
 	executeMethod         = method[*wire.ExecuteRequest, *wire.CommitResponse]{serve: serveExecute, isSentOnce: true}
@@ -245,33 +245,9 @@ func serveWatchMap(server *process, _ *node, request *wire.WatchMapRequest) (*wi
 
 func serveExecute(server *process, _ *node, request *wire.ExecuteRequest, reply func(*wire.CommitResponse, error)) {
 	server.rememberCommand(request)
-	server.control.core.Index.Execute(request, observeCommit(server, flattenRequest(request), reply))
+	server.control.core.Index.Execute(request, observeCommit(server, flattenExecuteRequest(request), reply))
 }
 
 func serveCommit(server *process, _ *node, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) {
-	server.control.core.Index.Commit(request, observeCommit(server, request, reply))
-}
-
-// flattenRequest returns the form in which the oracle reads the commands of every feature level.
-func flattenRequest(request *wire.ExecuteRequest) *wire.CommitRequest {
-	flattened, err := request.ConvertToCommitRequest()
-	requireNoError(err)
-	return flattened
-}
-
-// observeCommit wraps reply, to show the oracle every result, including those that never reach the gateway.
-func observeCommit(server *process, request *wire.CommitRequest, reply func(*wire.CommitResponse, error)) func(*wire.CommitResponse, error) {
-	for _, write := range request.Writes {
-		if o := server.findWriter(write); o != nil {
-			o.arrivalTime = cmp.Or(o.arrivalTime, server.getElapsed())
-		}
-	}
-	return func(response *wire.CommitResponse, err error) {
-		for position, result := range response.GetResults() {
-			server.observeWriteResult(request.Writes[position], result)
-		}
-		if len(request.Writes) == 0 || !server.drawChance(server.faults.commitReplyLossRate) {
-			reply(response, err)
-		}
-	}
+	server.control.core.Index.Commit(request, observeCommit(server, flattenCommitRequest(request), reply))
 }

@@ -71,8 +71,8 @@ func (w *world) corruptLogEntries() {
 }
 
 func (w *world) rememberCommand(request *wire.ExecuteRequest) {
-	for index, write := range flattenRequest(request).Writes {
-		command := request.Submissions[index].Command
+	for _, write := range flattenExecuteRequest(request) {
+		command := request.Submissions[write.position].Command
 		w.faults.lastCommandPrefix = slices.Clone(command[:bytes.Index(command, write.Key)+len(write.Key)])
 	}
 }

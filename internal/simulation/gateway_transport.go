@@ -54,9 +54,11 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 	case *wire.ListChangesRequest:
 		forwardCall(c, listChangesMethod, request)
 	case *wire.CommitRequest:
-		sendCommit(c, commitMethod, request.CloneVT(), request.CloneVT(), make([]body.Placement, len(request.Writes)))
+		sendCommit(c, commitMethod, request.CloneVT(), request.GroupId, flattenCommitRequest(request))
 	case *wire.ExecuteRequest:
-		sendCommit(c, executeMethod, request.CloneVT(), flattenRequest(request.CloneVT()), listPlacements(request))
+		sendCommit(c, executeMethod, request.CloneVT(), request.GroupId, flattenExecuteRequest(request))
+	case *wire.TakeTurnRequest:
+		forwardCall(c, takeTurnMethod, request)
 	case *wire.GetGroupTimeRequest:
 		forwardCall(c, getGroupTimeMethod, request)
 	case *wire.GatewayClock:
@@ -114,6 +116,7 @@ func (w *world) corruptInTransit(data []byte) []byte {
 }
 
 func (c *gatewayCall) sendStore(request *wire.StoreBodiesRequest, data []byte) {
+	c.rememberSmallValues(request, data)
 	sent := attached[*wire.StoreBodiesRequest]{request, c.corruptInTransit(data)}
 	storeMethod.start(c.process, c.nodeID, sent, c.timeout, func(response *wire.StoreBodiesResponse, err error) {
 		for _, result := range response.GetResults() {
@@ -123,19 +126,19 @@ func (c *gatewayCall) sendStore(request *wire.StoreBodiesRequest, data []byte) {
 	})
 }
 
-// sendCommit sends sent, whose flat form is request and placements.
-func sendCommit[Q message[Q]](c *gatewayCall, m method[Q, *wire.CommitResponse], sent Q, request *wire.CommitRequest, placements []body.Placement) {
-	for index, write := range request.Writes {
-		c.observeAttempt(write, placements[index])
+// sendCommit sends sent, whose flat form is writes.
+func sendCommit[Q message[Q]](c *gatewayCall, m method[Q, *wire.CommitResponse], sent Q, groupID uint32, writes []flatWrite) {
+	for _, write := range writes {
+		c.observeAttempt(write.Write, write.placement)
 	}
 	var stall time.Duration
-	if len(request.Writes) > 0 && c.drawChance(c.faults.commitStallRate) {
+	if len(writes) > 0 && c.drawChance(c.faults.commitStallRate) {
 		stall = c.drawDuration(maxCommitStall)
 	}
-	c.sendForgedCommit(request, placements)
+	c.sendForgedCommit(groupID, writes)
 	c.schedule(stall, func() {
 		m.start(c.process, c.nodeID, sent, c.timeout, func(response *wire.CommitResponse, err error) {
-			c.observeRefusals(request, placements, response, err)
+			c.observeRefusals(writes, response, err)
 			c.deliverResponse(response, nil, err)
 		})
 	})
@@ -143,12 +146,12 @@ func sendCommit[Q message[Q]](c *gatewayCall, m method[Q, *wire.CommitResponse],
 
 // sendForgedCommit sometimes sends a put that the index must refuse, because its second receipt repeats the first or
 // has the signature of the first.
-func (c *gatewayCall) sendForgedCommit(request *wire.CommitRequest, placements []body.Placement) {
-	if len(request.Writes) != 1 || len(request.Writes[0].Receipts) < 2 || !c.drawChance(badInputRate) {
+func (c *gatewayCall) sendForgedCommit(groupID uint32, writes []flatWrite) {
+	if len(writes) != 1 || len(writes[0].Receipts) < 2 || !c.drawChance(badInputRate) {
 		return
 	}
-	request = request.CloneVT()
-	write := request.Writes[0]
+	write := writes[0].CloneVT()
+	request := &wire.CommitRequest{GroupId: groupID, Writes: []*wire.Write{write}}
 	write.RequestId[0]++
 	write.Receipts[1] = &wire.Receipt{NodeId: pickElement(c.world, write.Receipts).NodeId, Signature: write.Receipts[0].Signature}
 	check := func(response *wire.CommitResponse, err error) {
@@ -156,13 +159,13 @@ func (c *gatewayCall) sendForgedCommit(request *wire.CommitRequest, placements [
 			c.reportViolation(CertifiedHeads, "%s committed with one valid receipt", c.findWriter(write))
 		}
 	}
-	if placements[0] == body.PlacedByHash {
+	if writes[0].placement == body.PlacedByHash {
 		commitMethod.start(c.process, c.nodeID, request, c.timeout, check)
 		return
 	}
 	var command wire.CommandBuffer
 	command.SetWrite(write)
-	command.GetFirstPut().Body.Placement = uint32(placements[0])
+	command.GetFirstPut().Body.Placement = uint32(writes[0].placement)
 	typed := request.ConvertToExecuteRequest()
 	typed.Submissions[0].Seal(&command.Command)
 	executeMethod.start(c.process, c.nodeID, typed, c.timeout, check)

@@ -55,14 +55,14 @@ func (g *gatewayProcess) observeAttempt(write *wire.Write, placement body.Placem
 	g.addCandidate(put, placement)
 }
 
-func (w *world) observeRefusals(request *wire.CommitRequest, placements []body.Placement, response *wire.CommitResponse, err error) {
+func (w *world) observeRefusals(writes []flatWrite, response *wire.CommitResponse, err error) {
 	if err != nil && rpc.Classify(err).Code == rpc.CodeUnknown {
 		return
 	}
-	for index, write := range request.Writes {
-		if len(write.Receipts) > 0 && (err != nil || response.Results[index].Status != wire.WriteStatus_WRITE_STATUS_COMMITTED) {
+	for _, write := range writes {
+		if len(write.Receipts) > 0 && (err != nil || response.Results[write.position].Status != wire.WriteStatus_WRITE_STATUS_COMMITTED) {
 			w.findWriter(write).unrefusedAttemptCount--
-			w.removeCandidate(w.findWriter(write), placements[index])
+			w.removeCandidate(w.findWriter(write), write.placement)
 		}
 	}
 }

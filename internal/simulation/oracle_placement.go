@@ -26,16 +26,6 @@ func (w *world) findStorageID(put *operation) (id body.StorageID, isKnown bool) 
 	return put.hash.GetStorageID(candidates[0]), true
 }
 
-// listPlacements returns the placement of each command.
-func listPlacements(request *wire.ExecuteRequest) (placements []body.Placement) {
-	var command wire.CommandBuffer
-	for _, submission := range request.Submissions {
-		requireNoError(command.Decode(submission.Command, submission.Checksum))
-		placements = append(placements, body.Placement(command.GetFirstPut().GetBody().GetPlacement()))
-	}
-	return placements
-}
-
 func (w *world) addCandidate(put *operation, placement body.Placement) {
 	if record := w.oracle.placements[put]; !record.isObserved {
 		w.oracle.placements[put] = placementRecord{candidates: append(record.candidates, placement)}
@@ -64,6 +54,11 @@ func (w *world) observePlacement(head *wire.Head, writer *operation) {
 
 // findValue returns the bytes that id names.
 func (w *world) findValue(id body.StorageID) []byte {
+	for hash, value := range w.history.smallValues { // At most one matches, so the order does not matter.
+		if id.VerifyHash(hash, len(value)) == nil {
+			return value
+		}
+	}
 	index := slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.value != nil && id.VerifyHash(o.hash, o.size) == nil })
 	return w.history.operations[index].value
 }

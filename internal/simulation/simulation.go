@@ -54,6 +54,7 @@ const (
 	RecentRepair      Invariant = "I20 recent repair"
 	CompleteChanges   Invariant = "complete changes"
 	StreamDelivery    Invariant = "stream delivery"
+	ExactCounters     Invariant = "exact counters"
 	Convergence       Invariant = "convergence"
 	NoInternalFailure Invariant = "no internal failure"
 )

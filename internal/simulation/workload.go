@@ -74,6 +74,10 @@ type operation struct {
 	sourceKey []byte
 	isByHash  bool
 
+	// A write may be a part of an atomic write, or an increment of a counter.
+	atomicWrite *atomicWrite
+	counter     *counter
+
 	// The remaining fields describe a put or expiry update. Its version is 0 until a result or a read has shown it.
 	value   []byte
 	hash    body.Hash
@@ -129,6 +133,8 @@ type history struct {
 	values        [][]byte
 	operations    []*operation // indexed by id
 	feeds         []*feed
+	counters      []*counter
+	smallValues   map[body.Hash][]byte
 }
 
 func (w *world) createWorkload() {
@@ -140,6 +146,7 @@ func (w *world) createWorkload() {
 	for range pooledValueCount {
 		w.history.values = append(w.history.values, w.drawValue())
 	}
+	w.createCounters()
 }
 
 // drawValue returns a value that is placed by its hash one time in three.

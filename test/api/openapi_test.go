@@ -76,6 +76,13 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 	c := loadSpecification(t)
 	tenant := decodeJSON[admin.CreateTenantResponse](t, c.checkAdmin(201, "POST", "/tenants", `{"name": "openapi"}`))
 	c.checkKeys(tenant.Token)
+	c.checkAdmin(200, "PATCH", "/tenants/openapi", `{"has_atomic_writes": true}`)
+	for _, status := range []int{200, 412} {
+		const write = `{"checks": [{"key": "b", "version": null}], "puts": [{"key": "b", "value": "1", "metadata": [1], "ttl": 60}], "deletes": ["c"]}`
+		c.check(status, tenant.Token, "POST", "/v1/atomic", write, "Content-Type", "application/json")
+	}
+	c.check(200, tenant.Token, "POST", "/v1/keys/b?increment=-2&ttl=60", "")
+	c.checkAdmin(200, "PATCH", "/tenants/openapi", `{"has_atomic_writes": false}`)
 	c.checkCluster()
 	c.checkTenants()
 	c.checkNodes()

@@ -54,6 +54,10 @@ var scopedRequests = []scopedRequest{
 	{"write", "PATCH", "/v1/key?key=KEY&ttl=600", ""},
 	{"read write", "POST", "/v1/keys/KEY?from_key=in/other", ""},
 	{"read write", "POST", "/v1/key?key=in/other&from_key=KEY", ""},
+	{"read write", "POST", "/v1/keys/KEY?increment=1", ""},
+	{"write", "POST", "/v1/atomic", `{"puts": [{"key": "in/other", "value": "1"}, {"key": "KEY", "value": "1"}]}`},
+	{"delete", "POST", "/v1/atomic", `{"deletes": ["in/other", "KEY"]}`},
+	{"read write", "POST", "/v1/atomic", `{"checks": [{"key": "KEY2", "version": null}], "puts": [{"key": "in/other", "value": "1"}]}`},
 	{"delete", "DELETE", "/v1/keys/KEY", ""},
 	{"delete", "DELETE", "/v1/key?key=KEY", ""},
 	{"list", "GET", "/v1/keys?prefix=DIR", ""},
@@ -77,7 +81,7 @@ var scopedRequests = []scopedRequest{
 }
 
 func TestScopeHoldsOnEveryRoute(t *testing.T) {
-	n, streams := createNamespace(t), newStreamSender(t, http.DefaultTransport, description.Gateways[0])
+	n, streams := createNamespace(t).enableAtomicWrites(t), newStreamSender(t, http.DefaultTransport, description.Gateways[0])
 	createToken := func(operations ...string) string {
 		return createScopedToken(t, n.Token, `"prefix": "in/", "operations": ["`+strings.Join(operations, `", "`)+`"]`)
 	}

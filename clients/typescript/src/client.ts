@@ -5,9 +5,10 @@ import { computeHash } from "./hash.js";
 import { buildGetHeaders, decodeListedValue, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Resumption } from "./resume.js";
 import { isAbsence, Transport } from "./transport.js";
-import type { CacheOptions, ChangeOptions, ChangePage, ClientOptions, Entry, GetOptions, Head, ListedKey, ListOptions, ListPage, PutOptions, PutResult, RenewOptions, RequestOptions, Scope, ScopedToken, Usage, Value, WriteOptions, WriteResult } from "./types.js";
+import type { AtomicWrite, CacheOptions, ChangeOptions, ChangePage, ClientOptions, Counter, Entry, GetOptions, Head, IncrementOptions, ListOptions, ListPage, ListedKey, PutOptions, PutResult, RenewOptions, RepetitionOptions, RequestOptions, Scope, ScopedToken, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
+const MAX_ATOMIC_VALUE_BYTES = 1 << 20;
 const MAX_WAIT_SECONDS = 300;
 /** Each deleted key counts as a request. One deletion uses at most this much of the tenant's rate limit, so that the next request's retries outlast its charge. */
 const MAX_CHARGE_SECONDS = 10;
@@ -132,6 +133,36 @@ export class Client {
     });
     // handleAbsent would also hide the unknown outcome of an earlier attempt.
     return call.catch((error) => (isAbsence(error) ? null : Promise.reject(error)));
+  }
+
+  /** Adds to the key's decimal 64-bit integer, which is 0 for an absent key. Another value, or an overflow, throws an ApiError with status 409. */
+  async increment(key: string, delta: number | bigint = 1, options: IncrementOptions = {}): Promise<Counter> {
+    if (typeof delta !== "bigint" && !Number.isSafeInteger(delta)) {
+      throw new TypeError(`delta is ${delta}; expected a safe integer or a bigint`);
+    }
+    const readResponse = async (response: Response) => {
+      // JSON.parse would round a number above 2^53.
+      const { value, version } = JSON.parse((await response.text()).replace(/("value":\s*)(-?\d+)/, '$1"$2"')) as Record<"value" | "version", string>;
+      return { value: BigInt(value), version };
+    };
+    const target = buildKeyTarget(key, { increment: String(delta), ttl: options.ttlSeconds });
+    return this.#transport.sendCall({ method: "POST", target, headers: buildWriteHeaders(options), signal: options.signal, retryToken: options.retryToken, readResponse });
+  }
+
+  /** Applies all puts and deletes with one version if all checks hold. Otherwise it throws a PreconditionFailedError with failedChecks. */
+  async writeAtomically({ checks, puts = [], deletes }: AtomicWrite, options: RepetitionOptions = {}): Promise<Pick<WriteResult, "version">> {
+    let valueBytes = 0;
+    const encodedPuts = puts.map(({ key, value, contentType, metadata, ttlSeconds }) => {
+      const bytes = copyValue(value);
+      if ((valueBytes += bytes.length) > MAX_ATOMIC_VALUE_BYTES) {
+        throw new RangeError(`the values exceed ${MAX_ATOMIC_VALUE_BYTES} bytes together`);
+      }
+      const content = typeof value === "string" ? { value } : { value: encodeBase64(bytes), base64: true };
+      return { key, ...content, content_type: contentType, metadata, ttl: ttlSeconds };
+    });
+    const body = copyValue(JSON.stringify({ checks, puts: encodedPuts, deletes }));
+    const readResponse = async (response: Response) => (await response.json()) as { version: string };
+    return this.#transport.sendCall({ method: "POST", target: "/v1/atomic", headers: buildWriteHeaders(options), body, signal: options.signal, retryToken: options.retryToken, readResponse });
   }
 
   /** Deletes the keys with the prefix, not atomically, and returns their number. An empty prefix needs `all`. */
@@ -307,6 +338,15 @@ function copyValue(value: Value): Uint8Array<ArrayBuffer> {
     throw new RangeError(`value is ${bytes.length} bytes; the limit is ${MAX_VALUE_BYTES}`);
   }
   return bytes;
+}
+
+function encodeBase64(bytes: Uint8Array): string {
+  const chunkBytes = 8192; // Each byte is an argument of one call.
+  let text = "";
+  for (let start = 0; start < bytes.length; start += chunkBytes) {
+    text += Reflect.apply(String.fromCharCode, null, bytes.subarray(start, start + chunkBytes));
+  }
+  return btoa(text);
 }
 
 /** Sends ASCII if that fits, because runtimes disagree on the encoding of other characters in a header. */

@@ -1,3 +1,5 @@
+import type { Check } from "./types.js";
+
 /** The base class of failed requests. Invalid arguments throw TypeError or RangeError. */
 export class CertkvError extends Error {
   override name = "CertkvError";
@@ -22,6 +24,8 @@ export class ApiError extends CertkvError {
 /** The condition of a write did not hold, and nothing changed. */
 export class PreconditionFailedError extends ApiError {
   override name = "PreconditionFailedError";
+  /** The checks of an atomic write that did not hold. */
+  failedChecks: Check[] = [];
 }
 
 /** The key still has the version in `ifNotVersion`. */

@@ -7,7 +7,7 @@ import type { Attempt } from "./frame.js";
 import { decodeRetryToken, encodeRetryToken, UnknownCalls } from "./repetition.js";
 import type { Resumption } from "./resume.js";
 import { RetryBudget } from "./retry-budget.js";
-import type { ClientOptions } from "./types.js";
+import type { Check, ClientOptions } from "./types.js";
 
 const DEFAULT_ATTEMPT_TIMEOUT_MS = 15_000;
 const DEFAULT_RETRY_TIMEOUT_MS = 30_000;
@@ -259,10 +259,14 @@ export function isAbsence(error: unknown): boolean {
 }
 
 async function readApiError(response: Response): Promise<ApiError> {
-  const body = (await response.json().catch(() => null)) as { error?: { message?: string } } | null;
+  const body = (await response.json().catch(() => null)) as { error?: { message?: string }; failed_checks?: Check[] } | null;
   const isStoredResult = response.status === 412 || response.headers.has("X-Result-Stored");
   const ErrorClass = response.status === 412 ? PreconditionFailedError : ApiError;
-  return new ErrorClass(response.status, response.headers.get("X-Certkv-Error") ?? FOREIGN_CODE, body?.error?.message ?? response.statusText, response.headers.get("X-Request-Id"), isStoredResult);
+  const error = new ErrorClass(response.status, response.headers.get("X-Certkv-Error") ?? FOREIGN_CODE, body?.error?.message ?? response.statusText, response.headers.get("X-Request-Id"), isStoredResult);
+  if (error instanceof PreconditionFailedError) {
+    error.failedChecks = body?.failed_checks ?? [];
+  }
+  return error;
 }
 
 export function parseEndpoints(endpoints: ClientOptions["endpoints"]): string[] {

@@ -101,6 +101,38 @@ export interface PutResult {
 /** The result of a write without an upload. */
 export type WriteResult = Pick<PutResult, "version" | "expiresAt">;
 
+/** The options that make a write repeatable. */
+export type RepetitionOptions = Omit<WriteOptions, "ifVersion" | "ifAbsent">;
+
+export interface IncrementOptions extends RepetitionOptions {
+  /** Applies only if the increment creates the key. */
+  ttlSeconds?: number;
+}
+
+/** A key's state directly after an increment. */
+export interface Counter {
+  value: bigint;
+  version: string;
+}
+
+/** Requires that the key has this version, or with null that it is absent. */
+export interface Check {
+  key: string;
+  version: string | null;
+}
+
+export interface AtomicPut extends Pick<PutOptions, "contentType" | "metadata" | "ttlSeconds"> {
+  key: string;
+  value: Value;
+}
+
+/** Has up to 100 keys, and values of up to 1 MiB together. */
+export interface AtomicWrite {
+  checks?: Check[];
+  puts?: AtomicPut[];
+  deletes?: string[];
+}
+
 /** Needs ttlSeconds or expiresAt. */
 export type RenewOptions = Omit<PutOptions, "contentType" | "metadata" | "ifAbsent">;
 

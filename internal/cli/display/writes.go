@@ -15,6 +15,12 @@ func AddWriteResult(table *Table, result *client.WriteResult) {
 	}
 }
 
+// AddCounter shows the result of an increment.
+func AddCounter(table *Table, counter *client.Counter) {
+	table.AddRow("value", strconv.FormatInt(counter.Value, 10))
+	table.AddRow("version", strconv.FormatUint(counter.Version, 10))
+}
+
 // Deletion is the result of a delete by prefix.
 type Deletion struct {
 	DeletedCount int64 `json:"deleted_count"`

@@ -14,7 +14,9 @@ const (
 	// RequestIDSize is the length of a request id and of a content id.
 	RequestIDSize = 16
 	// MaxMutationCount is the number of mutations that this release applies in one command.
-	MaxMutationCount = 1
+	MaxMutationCount = 100
+	// MaxIncrementCount is the number of increments in one command.
+	MaxIncrementCount = 1024
 )
 
 // ErrChecksumMismatch reports a command whose bytes have changed since its gateway encoded it.
@@ -77,7 +79,7 @@ func (b *CommandBuffer) isKnownPut() bool {
 	unknownBytes := len(b.unknownFields) + len(b.identity.unknownFields) + len(b.deadline.unknownFields) +
 		len(b.mutation.unknownFields) + len(b.put.unknownFields) + len(b.body.unknownFields)
 	return unknownBytes == 0 && len(b.Mutations) == 1 && b.mutation.GetPut() == &b.put && b.mutation.Condition == nil &&
-		b.Cancellation == nil && b.ResultQuery == nil
+		b.Cancellation == nil && b.ResultQuery == nil && b.Increment == nil
 }
 
 func (c *Command) checkStructure() error {
@@ -92,6 +94,12 @@ func (c *Command) checkStructure() error {
 		return fmt.Errorf("command has %d of mutations, cancellation and result_query, expected 1", kindCount)
 	case len(c.Mutations) > MaxMutationCount:
 		return release.NewUnknownError("command has %d mutations", len(c.Mutations))
+	case len(c.Mutations) > 1 && hasDuplicates(c.Mutations, (*Mutation).GetKey):
+		return errors.New("two mutations have one key")
+	case c.Increment != nil:
+		if err := c.checkIncrement(); err != nil {
+			return err
+		}
 	case len(identity.RequestId) != RequestIDSize:
 		return fmt.Errorf("request_id is %d bytes, expected %d", len(identity.RequestId), RequestIDSize)
 	case len(identity.ContentId) != 0 && len(identity.ContentId) != RequestIDSize:
@@ -107,6 +115,60 @@ func (c *Command) checkStructure() error {
 		}
 	}
 	return nil
+}
+
+func (c *Command) checkIncrement() error {
+	requests := c.Increment.Requests
+	switch {
+	case len(c.Mutations) != 1 || c.GetFirstPut() == nil || c.Mutations[0].Condition == nil:
+		return errors.New("increment needs one put with a condition")
+	case len(requests) == 0 || len(requests) > MaxIncrementCount:
+		return fmt.Errorf("increment has %d requests, expected 1 to %d", len(requests), MaxIncrementCount)
+	case hasDuplicates(requests, func(request *IncrementRequest) []byte { return request.Identity.GetRequestId() }):
+		return errors.New("two increments have one request_id")
+	}
+	for _, request := range requests {
+		if identity := request.Identity; len(identity.GetRequestId()) != RequestIDSize || len(identity.ContentId) != 0 || request.Deadline == nil {
+			return fmt.Errorf("an increment needs a deadline and a request_id of %d bytes, and takes no content_id", RequestIDSize)
+		}
+	}
+	return nil
+}
+
+func hasDuplicates[T any](items []T, getID func(T) []byte) bool {
+	ids := make(map[string]struct{}, len(items))
+	for _, item := range items {
+		ids[string(getID(item))] = struct{}{}
+	}
+	return len(ids) < len(items)
+}
+
+// HasLegacyForm reports whether ConvertToWrite can represent the command.
+func (c *Command) HasLegacyForm() bool {
+	return c.Increment == nil && (len(c.Mutations) == 0 ||
+		len(c.Mutations) == 1 && c.Mutations[0].GetCheck() == nil && c.Mutations[0].GetRejectedIncrement() == nil)
+}
+
+// IterateKeys yields the index key of each mutation, or the only key of another command.
+func (c *Command) IterateKeys(yield func([]byte) bool) {
+	if len(c.Mutations) == 0 {
+		yield(c.GetFirstKey())
+	}
+	for _, mutation := range c.Mutations {
+		if !yield(mutation.Key) {
+			return
+		}
+	}
+}
+
+// CountPuts returns the number of bodies that the command needs certified.
+func (c *Command) CountPuts() (count int) {
+	for _, mutation := range c.Mutations {
+		if mutation.GetPut() != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // GetFirstKey returns the index key that routes the command.

@@ -29,10 +29,12 @@ type Command struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity *CommandIdentity       `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Deadline *CommandDeadline       `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	// They take effect together or not at all, and share one version. This release permits only one.
-	Mutations     []*Mutation   `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	Cancellation  *Cancellation `protobuf:"bytes,4,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
-	ResultQuery   *ResultQuery  `protobuf:"bytes,5,opt,name=result_query,json=resultQuery,proto3" json:"result_query,omitempty"`
+	// They take effect together or not at all, and share one version. Their keys are distinct.
+	Mutations    []*Mutation   `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	Cancellation *Cancellation `protobuf:"bytes,4,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
+	ResultQuery  *ResultQuery  `protobuf:"bytes,5,opt,name=result_query,json=resultQuery,proto3" json:"result_query,omitempty"`
+	// If set, the command has one put, and of its own identity and deadline only deadline.group_id.
+	Increment     *Increment `protobuf:"bytes,6,opt,name=increment,proto3" json:"increment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,131 @@ func (x *Command) GetResultQuery() *ResultQuery {
 	return nil
 }
 
+func (x *Command) GetIncrement() *Increment {
+	if x != nil {
+		return x.Increment
+	}
+	return nil
+}
+
+// Concurrent increments of one key. The put has the last one's value, and the condition must_exist or must_not_exist.
+// A live key keeps its attributes and expiry.
+type Increment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the value from which the increments start, unless the key must not exist.
+	PreviousHash []byte `protobuf:"bytes,1,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
+	// They take consecutive versions. Their request ids are distinct.
+	Requests      []*IncrementRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Increment) Reset() {
+	*x = Increment{}
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Increment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Increment) ProtoMessage() {}
+
+func (x *Increment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Increment.ProtoReflect.Descriptor instead.
+func (*Increment) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Increment) GetPreviousHash() []byte {
+	if x != nil {
+		return x.PreviousHash
+	}
+	return nil
+}
+
+func (x *Increment) GetRequests() []*IncrementRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type IncrementRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity *CommandIdentity       `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Without a group_id.
+	Deadline *CommandDeadline `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// The key's value after this increment.
+	Value         int64 `protobuf:"zigzag64,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncrementRequest) Reset() {
+	*x = IncrementRequest{}
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncrementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncrementRequest) ProtoMessage() {}
+
+func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
+func (*IncrementRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IncrementRequest) GetIdentity() *CommandIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *IncrementRequest) GetDeadline() *CommandDeadline {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *IncrementRequest) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 // Selects the stored result that answers a repeated command.
 type CommandIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -126,7 +253,7 @@ type CommandIdentity struct {
 
 func (x *CommandIdentity) Reset() {
 	*x = CommandIdentity{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +265,7 @@ func (x *CommandIdentity) String() string {
 func (*CommandIdentity) ProtoMessage() {}
 
 func (x *CommandIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +278,7 @@ func (x *CommandIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandIdentity.ProtoReflect.Descriptor instead.
 func (*CommandIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommandIdentity) GetRequestId() []byte {
@@ -225,7 +352,7 @@ type CommandDeadline struct {
 
 func (x *CommandDeadline) Reset() {
 	*x = CommandDeadline{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +364,7 @@ func (x *CommandDeadline) String() string {
 func (*CommandDeadline) ProtoMessage() {}
 
 func (x *CommandDeadline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +377,7 @@ func (x *CommandDeadline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandDeadline.ProtoReflect.Descriptor instead.
 func (*CommandDeadline) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommandDeadline) GetElapsedMs() int64 {
@@ -284,6 +411,8 @@ type Mutation struct {
 	//	*Mutation_Delete
 	//	*Mutation_ExpiryUpdate
 	//	*Mutation_AbsentSource
+	//	*Mutation_Check
+	//	*Mutation_RejectedIncrement
 	Kind          isMutation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -291,7 +420,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +432,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +445,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mutation) GetKey() []byte {
@@ -376,6 +505,24 @@ func (x *Mutation) GetAbsentSource() *AbsentSource {
 	return nil
 }
 
+func (x *Mutation) GetCheck() *Check {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_Check); ok {
+			return x.Check
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetRejectedIncrement() *RejectedIncrement {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_RejectedIncrement); ok {
+			return x.RejectedIncrement
+		}
+	}
+	return nil
+}
+
 type isMutation_Kind interface {
 	isMutation_Kind()
 }
@@ -396,6 +543,14 @@ type Mutation_AbsentSource struct {
 	AbsentSource *AbsentSource `protobuf:"bytes,6,opt,name=absent_source,json=absentSource,proto3,oneof"`
 }
 
+type Mutation_Check struct {
+	Check *Check `protobuf:"bytes,7,opt,name=check,proto3,oneof"`
+}
+
+type Mutation_RejectedIncrement struct {
+	RejectedIncrement *RejectedIncrement `protobuf:"bytes,8,opt,name=rejected_increment,json=rejectedIncrement,proto3,oneof"`
+}
+
 func (*Mutation_Put) isMutation_Kind() {}
 
 func (*Mutation_Delete) isMutation_Kind() {}
@@ -403,6 +558,10 @@ func (*Mutation_Delete) isMutation_Kind() {}
 func (*Mutation_ExpiryUpdate) isMutation_Kind() {}
 
 func (*Mutation_AbsentSource) isMutation_Kind() {}
+
+func (*Mutation_Check) isMutation_Kind() {}
+
+func (*Mutation_RejectedIncrement) isMutation_Kind() {}
 
 // Names a value's bytes.
 type BodyRef struct {
@@ -417,7 +576,7 @@ type BodyRef struct {
 
 func (x *BodyRef) Reset() {
 	*x = BodyRef{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +588,7 @@ func (x *BodyRef) String() string {
 func (*BodyRef) ProtoMessage() {}
 
 func (x *BodyRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +601,7 @@ func (x *BodyRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BodyRef.ProtoReflect.Descriptor instead.
 func (*BodyRef) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BodyRef) GetHash() []byte {
@@ -482,7 +641,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +653,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +666,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Put) GetBody() *BodyRef {
@@ -561,7 +720,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +732,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +745,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{8}
 }
 
 // Gives a live key a new expiry and version. An absent key fails the precondition.
@@ -601,7 +760,7 @@ type ExpiryUpdate struct {
 
 func (x *ExpiryUpdate) Reset() {
 	*x = ExpiryUpdate{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +772,7 @@ func (x *ExpiryUpdate) String() string {
 func (*ExpiryUpdate) ProtoMessage() {}
 
 func (x *ExpiryUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +785,7 @@ func (x *ExpiryUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryUpdate.ProtoReflect.Descriptor instead.
 func (*ExpiryUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpiryUpdate) GetTtlMs() int64 {
@@ -652,7 +811,7 @@ type AbsentSource struct {
 
 func (x *AbsentSource) Reset() {
 	*x = AbsentSource{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +823,7 @@ func (x *AbsentSource) String() string {
 func (*AbsentSource) ProtoMessage() {}
 
 func (x *AbsentSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +836,90 @@ func (x *AbsentSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbsentSource.ProtoReflect.Descriptor instead.
 func (*AbsentSource) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{10}
+}
+
+// Has only its condition.
+type Check struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Check) Reset() {
+	*x = Check{}
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Check) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Check) ProtoMessage() {}
+
+func (x *Check) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Check.ProtoReflect.Descriptor instead.
+func (*Check) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{11}
+}
+
+// An increment has read a value to which it cannot add. This only stores WRITE_STATUS_NOT_AN_INTEGER or
+// WRITE_STATUS_OVERFLOW, so that no other attempt takes effect later.
+type RejectedIncrement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsOverflow    bool                   `protobuf:"varint,1,opt,name=is_overflow,json=isOverflow,proto3" json:"is_overflow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejectedIncrement) Reset() {
+	*x = RejectedIncrement{}
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejectedIncrement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejectedIncrement) ProtoMessage() {}
+
+func (x *RejectedIncrement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejectedIncrement.ProtoReflect.Descriptor instead.
+func (*RejectedIncrement) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RejectedIncrement) GetIsOverflow() bool {
+	if x != nil {
+		return x.IsOverflow
+	}
+	return false
 }
 
 // Makes the group refuse the attempts with the command's request_id and deadline, whether it owns key or not.
@@ -690,7 +932,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +944,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +957,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cancellation) GetKey() []byte {
@@ -735,7 +977,7 @@ type ResultQuery struct {
 
 func (x *ResultQuery) Reset() {
 	*x = ResultQuery{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +989,7 @@ func (x *ResultQuery) String() string {
 func (*ResultQuery) ProtoMessage() {}
 
 func (x *ResultQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +1002,7 @@ func (x *ResultQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultQuery.ProtoReflect.Descriptor instead.
 func (*ResultQuery) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResultQuery) GetKey() []byte {
@@ -775,15 +1017,18 @@ type Submission struct {
 	// An encoded Command, and its CRC-32C.
 	Command  []byte `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
 	Checksum uint32 `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// They certify the body of the command's put.
+	// They certify the bodies of the command's puts. With several puts, receipt_counts divides them.
 	Receipts      []*Receipt `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	ReceiptCounts []uint32   `protobuf:"varint,4,rep,packed,name=receipt_counts,json=receiptCounts,proto3" json:"receipt_counts,omitempty"`
+	// The turn in which an increment was prepared.
+	TurnId        uint64 `protobuf:"varint,5,opt,name=turn_id,json=turnId,proto3" json:"turn_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +1040,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1053,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Submission) GetCommand() []byte {
@@ -832,6 +1077,20 @@ func (x *Submission) GetReceipts() []*Receipt {
 	return nil
 }
 
+func (x *Submission) GetReceiptCounts() []uint32 {
+	if x != nil {
+		return x.ReceiptCounts
+	}
+	return nil
+}
+
+func (x *Submission) GetTurnId() uint64 {
+	if x != nil {
+		return x.TurnId
+	}
+	return 0
+}
+
 type ExecuteRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	GroupId     uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -848,7 +1107,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1119,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1132,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExecuteRequest) GetGroupId() uint32 {
@@ -930,7 +1189,7 @@ type GetGroupTimeRequest struct {
 
 func (x *GetGroupTimeRequest) Reset() {
 	*x = GetGroupTimeRequest{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1201,7 @@ func (x *GetGroupTimeRequest) String() string {
 func (*GetGroupTimeRequest) ProtoMessage() {}
 
 func (x *GetGroupTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1214,7 @@ func (x *GetGroupTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupTimeRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupTimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetGroupTimeRequest) GetGroupId() uint32 {
@@ -987,7 +1246,7 @@ type LoggedCommand struct {
 
 func (x *LoggedCommand) Reset() {
 	*x = LoggedCommand{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1258,7 @@ func (x *LoggedCommand) String() string {
 func (*LoggedCommand) ProtoMessage() {}
 
 func (x *LoggedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1271,7 @@ func (x *LoggedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoggedCommand.ProtoReflect.Descriptor instead.
 func (*LoggedCommand) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LoggedCommand) GetCommand() []byte {
@@ -1057,7 +1316,7 @@ type ReceiptCheck struct {
 
 func (x *ReceiptCheck) Reset() {
 	*x = ReceiptCheck{}
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1328,7 @@ func (x *ReceiptCheck) String() string {
 func (*ReceiptCheck) ProtoMessage() {}
 
 func (x *ReceiptCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_command_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1341,7 @@ func (x *ReceiptCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptCheck.ProtoReflect.Descriptor instead.
 func (*ReceiptCheck) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_wire_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReceiptCheck) GetNodeIds() []uint32 {
@@ -1110,13 +1369,21 @@ var File_internal_cluster_wire_command_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_command_proto_rawDesc = "" +
 	"\n" +
-	"#internal/cluster/wire/command.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a#internal/cluster/wire/storage.proto\x1a#internal/cluster/wire/witness.proto\"\x95\x02\n" +
+	"#internal/cluster/wire/command.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a#internal/cluster/wire/storage.proto\x1a#internal/cluster/wire/witness.proto\"\xc6\x02\n" +
 	"\aCommand\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x17.certkv.CommandIdentityR\bidentity\x123\n" +
 	"\bdeadline\x18\x02 \x01(\v2\x17.certkv.CommandDeadlineR\bdeadline\x12.\n" +
 	"\tmutations\x18\x03 \x03(\v2\x10.certkv.MutationR\tmutations\x128\n" +
 	"\fcancellation\x18\x04 \x01(\v2\x14.certkv.CancellationR\fcancellation\x126\n" +
-	"\fresult_query\x18\x05 \x01(\v2\x13.certkv.ResultQueryR\vresultQuery\"\xb4\x02\n" +
+	"\fresult_query\x18\x05 \x01(\v2\x13.certkv.ResultQueryR\vresultQuery\x12/\n" +
+	"\tincrement\x18\x06 \x01(\v2\x11.certkv.IncrementR\tincrement\"f\n" +
+	"\tIncrement\x12#\n" +
+	"\rprevious_hash\x18\x01 \x01(\fR\fpreviousHash\x124\n" +
+	"\brequests\x18\x02 \x03(\v2\x18.certkv.IncrementRequestR\brequests\"\x92\x01\n" +
+	"\x10IncrementRequest\x123\n" +
+	"\bidentity\x18\x01 \x01(\v2\x17.certkv.CommandIdentityR\bidentity\x123\n" +
+	"\bdeadline\x18\x02 \x01(\v2\x17.certkv.CommandDeadlineR\bdeadline\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\x12R\x05value\"\xb4\x02\n" +
 	"\x0fCommandIdentity\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12 \n" +
@@ -1132,14 +1399,16 @@ const file_internal_cluster_wire_command_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12!\n" +
-	"\froutes_epoch\x18\x03 \x01(\x04R\vroutesEpoch\"\x9a\x02\n" +
+	"\froutes_epoch\x18\x03 \x01(\x04R\vroutesEpoch\"\x8d\x03\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12/\n" +
 	"\tcondition\x18\x02 \x01(\v2\x11.certkv.ConditionR\tcondition\x12\x1f\n" +
 	"\x03put\x18\x03 \x01(\v2\v.certkv.PutH\x00R\x03put\x12(\n" +
 	"\x06delete\x18\x04 \x01(\v2\x0e.certkv.DeleteH\x00R\x06delete\x12;\n" +
 	"\rexpiry_update\x18\x05 \x01(\v2\x14.certkv.ExpiryUpdateH\x00R\fexpiryUpdate\x12;\n" +
-	"\rabsent_source\x18\x06 \x01(\v2\x14.certkv.AbsentSourceH\x00R\fabsentSourceB\x06\n" +
+	"\rabsent_source\x18\x06 \x01(\v2\x14.certkv.AbsentSourceH\x00R\fabsentSource\x12%\n" +
+	"\x05check\x18\a \x01(\v2\r.certkv.CheckH\x00R\x05check\x12J\n" +
+	"\x12rejected_increment\x18\b \x01(\v2\x19.certkv.RejectedIncrementH\x00R\x11rejectedIncrementB\x06\n" +
 	"\x04kind\"O\n" +
 	"\aBodyRef\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
@@ -1156,16 +1425,22 @@ const file_internal_cluster_wire_command_proto_rawDesc = "" +
 	"\fExpiryUpdate\x12\x15\n" +
 	"\x06ttl_ms\x18\x01 \x01(\x03R\x05ttlMs\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\x0e\n" +
-	"\fAbsentSource\" \n" +
+	"\fAbsentSource\"\a\n" +
+	"\x05Check\"4\n" +
+	"\x11RejectedIncrement\x12\x1f\n" +
+	"\vis_overflow\x18\x01 \x01(\bR\n" +
+	"isOverflow\" \n" +
 	"\fCancellation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x1f\n" +
 	"\vResultQuery\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"o\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"\xaf\x01\n" +
 	"\n" +
 	"Submission\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12+\n" +
-	"\breceipts\x18\x03 \x03(\v2\x0f.certkv.ReceiptR\breceipts\"\xae\x02\n" +
+	"\breceipts\x18\x03 \x03(\v2\x0f.certkv.ReceiptR\breceipts\x12%\n" +
+	"\x0ereceipt_counts\x18\x04 \x03(\rR\rreceiptCounts\x12\x17\n" +
+	"\aturn_id\x18\x05 \x01(\x04R\x06turnId\"\xae\x02\n" +
 	"\x0eExecuteRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x124\n" +
 	"\vsubmissions\x18\x02 \x03(\v2\x12.certkv.SubmissionR\vsubmissions\x12%\n" +
@@ -1199,54 +1474,64 @@ func file_internal_cluster_wire_command_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_command_proto_rawDescData
 }
 
-var file_internal_cluster_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_cluster_wire_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_cluster_wire_command_proto_goTypes = []any{
 	(*Command)(nil),             // 0: certkv.Command
-	(*CommandIdentity)(nil),     // 1: certkv.CommandIdentity
-	(*CommandDeadline)(nil),     // 2: certkv.CommandDeadline
-	(*Mutation)(nil),            // 3: certkv.Mutation
-	(*BodyRef)(nil),             // 4: certkv.BodyRef
-	(*Put)(nil),                 // 5: certkv.Put
-	(*Delete)(nil),              // 6: certkv.Delete
-	(*ExpiryUpdate)(nil),        // 7: certkv.ExpiryUpdate
-	(*AbsentSource)(nil),        // 8: certkv.AbsentSource
-	(*Cancellation)(nil),        // 9: certkv.Cancellation
-	(*ResultQuery)(nil),         // 10: certkv.ResultQuery
-	(*Submission)(nil),          // 11: certkv.Submission
-	(*ExecuteRequest)(nil),      // 12: certkv.ExecuteRequest
-	(*GetGroupTimeRequest)(nil), // 13: certkv.GetGroupTimeRequest
-	(*LoggedCommand)(nil),       // 14: certkv.LoggedCommand
-	(*ReceiptCheck)(nil),        // 15: certkv.ReceiptCheck
-	(*Condition)(nil),           // 16: certkv.Condition
-	(*Receipt)(nil),             // 17: certkv.Receipt
-	(*CommitPosition)(nil),      // 18: certkv.CommitPosition
-	(*GatewayClock)(nil),        // 19: certkv.GatewayClock
-	(*PauseCheck)(nil),          // 20: certkv.PauseCheck
+	(*Increment)(nil),           // 1: certkv.Increment
+	(*IncrementRequest)(nil),    // 2: certkv.IncrementRequest
+	(*CommandIdentity)(nil),     // 3: certkv.CommandIdentity
+	(*CommandDeadline)(nil),     // 4: certkv.CommandDeadline
+	(*Mutation)(nil),            // 5: certkv.Mutation
+	(*BodyRef)(nil),             // 6: certkv.BodyRef
+	(*Put)(nil),                 // 7: certkv.Put
+	(*Delete)(nil),              // 8: certkv.Delete
+	(*ExpiryUpdate)(nil),        // 9: certkv.ExpiryUpdate
+	(*AbsentSource)(nil),        // 10: certkv.AbsentSource
+	(*Check)(nil),               // 11: certkv.Check
+	(*RejectedIncrement)(nil),   // 12: certkv.RejectedIncrement
+	(*Cancellation)(nil),        // 13: certkv.Cancellation
+	(*ResultQuery)(nil),         // 14: certkv.ResultQuery
+	(*Submission)(nil),          // 15: certkv.Submission
+	(*ExecuteRequest)(nil),      // 16: certkv.ExecuteRequest
+	(*GetGroupTimeRequest)(nil), // 17: certkv.GetGroupTimeRequest
+	(*LoggedCommand)(nil),       // 18: certkv.LoggedCommand
+	(*ReceiptCheck)(nil),        // 19: certkv.ReceiptCheck
+	(*Condition)(nil),           // 20: certkv.Condition
+	(*Receipt)(nil),             // 21: certkv.Receipt
+	(*CommitPosition)(nil),      // 22: certkv.CommitPosition
+	(*GatewayClock)(nil),        // 23: certkv.GatewayClock
+	(*PauseCheck)(nil),          // 24: certkv.PauseCheck
 }
 var file_internal_cluster_wire_command_proto_depIdxs = []int32{
-	1,  // 0: certkv.Command.identity:type_name -> certkv.CommandIdentity
-	2,  // 1: certkv.Command.deadline:type_name -> certkv.CommandDeadline
-	3,  // 2: certkv.Command.mutations:type_name -> certkv.Mutation
-	9,  // 3: certkv.Command.cancellation:type_name -> certkv.Cancellation
-	10, // 4: certkv.Command.result_query:type_name -> certkv.ResultQuery
-	16, // 5: certkv.Mutation.condition:type_name -> certkv.Condition
-	5,  // 6: certkv.Mutation.put:type_name -> certkv.Put
-	6,  // 7: certkv.Mutation.delete:type_name -> certkv.Delete
-	7,  // 8: certkv.Mutation.expiry_update:type_name -> certkv.ExpiryUpdate
-	8,  // 9: certkv.Mutation.absent_source:type_name -> certkv.AbsentSource
-	4,  // 10: certkv.Put.body:type_name -> certkv.BodyRef
-	17, // 11: certkv.Submission.receipts:type_name -> certkv.Receipt
-	11, // 12: certkv.ExecuteRequest.submissions:type_name -> certkv.Submission
-	18, // 13: certkv.ExecuteRequest.witnessed:type_name -> certkv.CommitPosition
-	19, // 14: certkv.ExecuteRequest.gateway_clock:type_name -> certkv.GatewayClock
-	20, // 15: certkv.ExecuteRequest.pause_check:type_name -> certkv.PauseCheck
-	18, // 16: certkv.GetGroupTimeRequest.witnessed:type_name -> certkv.CommitPosition
-	15, // 17: certkv.LoggedCommand.receipt_checks:type_name -> certkv.ReceiptCheck
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 0: certkv.Command.identity:type_name -> certkv.CommandIdentity
+	4,  // 1: certkv.Command.deadline:type_name -> certkv.CommandDeadline
+	5,  // 2: certkv.Command.mutations:type_name -> certkv.Mutation
+	13, // 3: certkv.Command.cancellation:type_name -> certkv.Cancellation
+	14, // 4: certkv.Command.result_query:type_name -> certkv.ResultQuery
+	1,  // 5: certkv.Command.increment:type_name -> certkv.Increment
+	2,  // 6: certkv.Increment.requests:type_name -> certkv.IncrementRequest
+	3,  // 7: certkv.IncrementRequest.identity:type_name -> certkv.CommandIdentity
+	4,  // 8: certkv.IncrementRequest.deadline:type_name -> certkv.CommandDeadline
+	20, // 9: certkv.Mutation.condition:type_name -> certkv.Condition
+	7,  // 10: certkv.Mutation.put:type_name -> certkv.Put
+	8,  // 11: certkv.Mutation.delete:type_name -> certkv.Delete
+	9,  // 12: certkv.Mutation.expiry_update:type_name -> certkv.ExpiryUpdate
+	10, // 13: certkv.Mutation.absent_source:type_name -> certkv.AbsentSource
+	11, // 14: certkv.Mutation.check:type_name -> certkv.Check
+	12, // 15: certkv.Mutation.rejected_increment:type_name -> certkv.RejectedIncrement
+	6,  // 16: certkv.Put.body:type_name -> certkv.BodyRef
+	21, // 17: certkv.Submission.receipts:type_name -> certkv.Receipt
+	15, // 18: certkv.ExecuteRequest.submissions:type_name -> certkv.Submission
+	22, // 19: certkv.ExecuteRequest.witnessed:type_name -> certkv.CommitPosition
+	23, // 20: certkv.ExecuteRequest.gateway_clock:type_name -> certkv.GatewayClock
+	24, // 21: certkv.ExecuteRequest.pause_check:type_name -> certkv.PauseCheck
+	22, // 22: certkv.GetGroupTimeRequest.witnessed:type_name -> certkv.CommitPosition
+	19, // 23: certkv.LoggedCommand.receipt_checks:type_name -> certkv.ReceiptCheck
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_command_proto_init() }
@@ -1257,11 +1542,13 @@ func file_internal_cluster_wire_command_proto_init() {
 	file_internal_cluster_wire_index_proto_init()
 	file_internal_cluster_wire_storage_proto_init()
 	file_internal_cluster_wire_witness_proto_init()
-	file_internal_cluster_wire_command_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_cluster_wire_command_proto_msgTypes[5].OneofWrappers = []any{
 		(*Mutation_Put)(nil),
 		(*Mutation_Delete)(nil),
 		(*Mutation_ExpiryUpdate)(nil),
 		(*Mutation_AbsentSource)(nil),
+		(*Mutation_Check)(nil),
+		(*Mutation_RejectedIncrement)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1269,7 +1556,7 @@ func file_internal_cluster_wire_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_command_proto_rawDesc), len(file_internal_cluster_wire_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

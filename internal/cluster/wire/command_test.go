@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,9 @@ func TestDecodeFindsAnUnknownFieldInEveryMessageOfACommand(t *testing.T) {
 		message := command.ProtoReflect()
 		for _, field := range path {
 			if field.IsList() {
+				if list := message.Mutable(field).List(); list.Len() == 0 {
+					list.AppendMutable()
+				}
 				message = message.Get(field).List().Get(0).Message()
 			} else {
 				message = message.Mutable(field).Message()
@@ -51,10 +55,16 @@ func TestDecodeRefusesAMalformedCommand(t *testing.T) {
 	for expectedText, edit := range map[string]func(*Command){
 		"has 0 of mutations": func(c *Command) { c.Mutations = nil },
 		"has 2 of mutations": func(c *Command) { c.ResultQuery = &ResultQuery{} },
-		"has 2 mutations":    func(c *Command) { c.Mutations = append(c.Mutations, c.Mutations[0]) },
-		"request_id":         func(c *Command) { c.Identity = nil },
-		"content_id":         func(c *Command) { c.Identity.ContentId = []byte{1} },
-		"hash is 0 bytes":    func(c *Command) { c.Mutations[0].Kind = nil },
+		"has 101 mutations":  func(c *Command) { c.Mutations = slices.Repeat(c.Mutations, MaxMutationCount+1) },
+		"have one key":       func(c *Command) { c.Mutations = slices.Repeat(c.Mutations, 2) },
+		"needs one put":      func(c *Command) { c.Increment = &Increment{} },
+		"have one request_id": func(c *Command) {
+			request := &IncrementRequest{Identity: c.Identity, Deadline: c.Deadline}
+			c.Mutations[0].Condition, c.Increment = &Condition{}, &Increment{Requests: []*IncrementRequest{request, request}}
+		},
+		"request_id":      func(c *Command) { c.Identity = nil },
+		"content_id":      func(c *Command) { c.Identity.ContentId = []byte{1} },
+		"hash is 0 bytes": func(c *Command) { c.Mutations[0].Kind = nil },
 	} {
 		command := newPutCommand()
 		edit(command)

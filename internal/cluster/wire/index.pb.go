@@ -47,6 +47,15 @@ const (
 	WriteStatus_WRITE_STATUS_CHECKSUM_MISMATCH WriteStatus = 10
 	// The answer to a ResultQuery: the group would execute the request, and has no result for it.
 	WriteStatus_WRITE_STATUS_NO_RESULT WriteStatus = 11
+	// COMMITTED, for an increment.
+	WriteStatus_WRITE_STATUS_INCREMENTED WriteStatus = 12
+	// Refusal of increments: the key does not have the value from which they start.
+	WriteStatus_WRITE_STATUS_VALUE_CHANGED WriteStatus = 13
+	// Refusal of increments: at least one has a stored result, or may no longer be executed. A ResultQuery tells which.
+	WriteStatus_WRITE_STATUS_QUERY_REQUIRED WriteStatus = 14
+	// The results of a RejectedIncrement.
+	WriteStatus_WRITE_STATUS_NOT_AN_INTEGER WriteStatus = 15
+	WriteStatus_WRITE_STATUS_OVERFLOW       WriteStatus = 16
 	// An attempt of this copy found no source. A different request may still use its request_id.
 	WriteStatus_WRITE_STATUS_SOURCE_ABSENT WriteStatus = 45
 	// Refusal, without a search for a stored result: the tenant holds its share of the group's results.
@@ -77,6 +86,11 @@ var (
 		9:   "WRITE_STATUS_TIME_UNCERTAIN",
 		10:  "WRITE_STATUS_CHECKSUM_MISMATCH",
 		11:  "WRITE_STATUS_NO_RESULT",
+		12:  "WRITE_STATUS_INCREMENTED",
+		13:  "WRITE_STATUS_VALUE_CHANGED",
+		14:  "WRITE_STATUS_QUERY_REQUIRED",
+		15:  "WRITE_STATUS_NOT_AN_INTEGER",
+		16:  "WRITE_STATUS_OVERFLOW",
 		45:  "WRITE_STATUS_SOURCE_ABSENT",
 		46:  "WRITE_STATUS_TOO_MANY_RESULTS",
 		47:  "WRITE_STATUS_SUPERSEDED",
@@ -97,6 +111,11 @@ var (
 		"WRITE_STATUS_TIME_UNCERTAIN":       9,
 		"WRITE_STATUS_CHECKSUM_MISMATCH":    10,
 		"WRITE_STATUS_NO_RESULT":            11,
+		"WRITE_STATUS_INCREMENTED":          12,
+		"WRITE_STATUS_VALUE_CHANGED":        13,
+		"WRITE_STATUS_QUERY_REQUIRED":       14,
+		"WRITE_STATUS_NOT_AN_INTEGER":       15,
+		"WRITE_STATUS_OVERFLOW":             16,
 		"WRITE_STATUS_SOURCE_ABSENT":        45,
 		"WRITE_STATUS_TOO_MANY_RESULTS":     46,
 		"WRITE_STATUS_SUPERSEDED":           47,
@@ -740,8 +759,12 @@ type WriteResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status WriteStatus            `protobuf:"varint,1,opt,name=status,proto3,enum=certkv.WriteStatus" json:"status,omitempty"`
 	// A delete has one from feature level 3 on.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	ExpiresAtMs   int64  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Version     uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	ExpiresAtMs int64  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// With WRITE_STATUS_INCREMENTED. For a command, this and version are those of its last request.
+	Value int64 `protobuf:"zigzag64,4,opt,name=value,proto3" json:"value,omitempty"`
+	// With WRITE_STATUS_PRECONDITION_FAILED, if the command has several mutations: those whose conditions failed.
+	FailedIndexes []uint32 `protobuf:"varint,5,rep,packed,name=failed_indexes,json=failedIndexes,proto3" json:"failed_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +818,20 @@ func (x *WriteResult) GetExpiresAtMs() int64 {
 		return x.ExpiresAtMs
 	}
 	return 0
+}
+
+func (x *WriteResult) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *WriteResult) GetFailedIndexes() []uint32 {
+	if x != nil {
+		return x.FailedIndexes
+	}
+	return nil
 }
 
 type CommitResponse struct {
@@ -2443,11 +2480,13 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\fGatewayClock\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12/\n" +
-	"\x14steady_since_unix_ms\x18^ \x01(\x03R\x11steadySinceUnixMs\"x\n" +
+	"\x14steady_since_unix_ms\x18^ \x01(\x03R\x11steadySinceUnixMs\"\xb5\x01\n" +
 	"\vWriteResult\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.certkv.WriteStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xb0\x02\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\x12R\x05value\x12%\n" +
+	"\x0efailed_indexes\x18\x05 \x03(\rR\rfailedIndexes\"\xb0\x02\n" +
 	"\x0eCommitResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.WriteResultR\aresults\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -2580,7 +2619,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\toffset_ms\x18\x02 \x01(\x03R\boffsetMs\"H\n" +
 	"\x12ConfirmTimeRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xd5\x04\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs*\xf0\x05\n" +
 	"\vWriteStatus\x12\x1a\n" +
 	"\x16WRITE_STATUS_COMMITTED\x10\x00\x12$\n" +
 	" WRITE_STATUS_PRECONDITION_FAILED\x10\x01\x12%\n" +
@@ -2594,7 +2633,12 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x1bWRITE_STATUS_TIME_UNCERTAIN\x10\t\x12\"\n" +
 	"\x1eWRITE_STATUS_CHECKSUM_MISMATCH\x10\n" +
 	"\x12\x1a\n" +
-	"\x16WRITE_STATUS_NO_RESULT\x10\v\x12\x1e\n" +
+	"\x16WRITE_STATUS_NO_RESULT\x10\v\x12\x1c\n" +
+	"\x18WRITE_STATUS_INCREMENTED\x10\f\x12\x1e\n" +
+	"\x1aWRITE_STATUS_VALUE_CHANGED\x10\r\x12\x1f\n" +
+	"\x1bWRITE_STATUS_QUERY_REQUIRED\x10\x0e\x12\x1f\n" +
+	"\x1bWRITE_STATUS_NOT_AN_INTEGER\x10\x0f\x12\x19\n" +
+	"\x15WRITE_STATUS_OVERFLOW\x10\x10\x12\x1e\n" +
 	"\x1aWRITE_STATUS_SOURCE_ABSENT\x10-\x12!\n" +
 	"\x1dWRITE_STATUS_TOO_MANY_RESULTS\x10.\x12\x1b\n" +
 	"\x17WRITE_STATUS_SUPERSEDED\x10/\x12\x19\n" +

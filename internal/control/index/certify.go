@@ -24,10 +24,22 @@ func (c *certifier) logCommand(pending *pendingCommand) *wire.LoggedCommand {
 	logged, deadlineGroupID := &pending.logged, pending.Deadline.GroupId
 	logged.Command, logged.Checksum = pending.submission.Command, pending.submission.Checksum
 	logged.IsDeadlineForeign, logged.ReceiptChecks = deadlineGroupID != 0 && deadlineGroupID != c.groupID, nil
-	if put := pending.GetFirstPut(); put != nil {
-		c.checkReceipts(&pending.receiptCheck, put, pending.submission.Receipts)
-		pending.receiptChecks[0] = &pending.receiptCheck
-		logged.ReceiptChecks = pending.receiptChecks[:]
+	receipts, counts := pending.submission.Receipts, pending.submission.ReceiptCounts
+	for _, mutation := range pending.Mutations {
+		put, check, count := mutation.GetPut(), &pending.receiptCheck, len(receipts)
+		if put == nil {
+			continue
+		}
+		if logged.ReceiptChecks == nil {
+			logged.ReceiptChecks = pending.receiptChecks[:0]
+		} else {
+			check = &wire.ReceiptCheck{}
+		}
+		if len(counts) > 0 {
+			count, counts = min(count, int(counts[0])), counts[1:]
+		}
+		c.checkReceipts(check, put, receipts[:count])
+		logged.ReceiptChecks, receipts = append(logged.ReceiptChecks, check), receipts[count:]
 	}
 	return logged
 }

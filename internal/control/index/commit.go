@@ -30,7 +30,7 @@ func (s *Service) Execute(request *wire.ExecuteRequest, reply func(*wire.CommitR
 	}
 	s.values.addOffers(request.OfferedValues)
 	request.OfferedValues = nil // They are no part of the log entry.
-	pending, err := newPendingCommit(request)
+	pending, err := newPendingCommit(request, s.options.Maps.Get())
 	if err != nil {
 		reply(nil, err)
 		return
@@ -48,6 +48,7 @@ func (s *Service) Execute(request *wire.ExecuteRequest, reply func(*wire.CommitR
 		pending.done(commitResult{}, nil)
 		return
 	}
+	g.turns.followCommands(pending)
 	g.committer.enqueue(pending)
 }
 
@@ -68,9 +69,8 @@ func (g *group) buildCommitResponse(committed commitResult) *wire.CommitResponse
 	response.Position = committed.position
 	results := make([]wire.WriteResult, len(outcomes))
 	for index, executed := range outcomes {
-		result := &results[index]
-		result.Status, result.Version, result.ExpiresAtMs = executed.Status, executed.Version, executed.ExpiresAtMs
-		response.Results[index] = result
+		executed.FillResult(&results[index])
+		response.Results[index] = &results[index]
 		g.service.metrics.writes[executed.Status].Inc()
 		if executed.Status == wire.WriteStatus_WRITE_STATUS_CHECKSUM_MISMATCH {
 			g.service.options.Logger.Error("a command changed between its receipt and its proposal; check this node's memory", "group_id", g.id)

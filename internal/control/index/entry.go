@@ -27,7 +27,9 @@ func (b *entryBatch) proposeEntry() {
 		commands = append(commands, pending.commands...)
 	}
 	for _, command := range commands {
-		keys = append(keys, command.GetFirstKey())
+		for key := range command.IterateKeys {
+			keys = append(keys, key)
+		}
 	}
 	entry := g.buildCommandEntry(commands)
 	g.load.recordWrites(keys)

@@ -35,6 +35,7 @@ type group struct {
 	machine    *state.Machine
 	replica    replica
 	committer  *committer
+	turns      *incrementTurns
 	maintainer *maintainer
 	migrator   *migrator
 	clock      *groupClock
@@ -51,11 +52,13 @@ func newGroup(service *Service, id uint32) *group {
 	g := &group{id: id, service: service, machine: state.NewMachine(service.options.CacheBytes, service.metrics.applyReads)}
 	g.ledger, g.clock, g.historyQuotas = witness.NewLedger(), newGroupClock(g), newHistoryQuotas()
 	g.committer, g.maintainer, g.migrator = newCommitter(g), newMaintainer(g), newMigrator(g)
+	g.turns = newIncrementTurns(service.options.Runtime)
 	return g
 }
 
 func (g *group) stop() {
 	g.committer.stop()
+	g.turns.stop()
 	g.maintainer.task.Stop()
 	g.migrator.task.Stop()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
@@ -69,7 +70,7 @@ func TestRequestsOfThePreviousReleaseGiveItsEntries(t *testing.T) {
 			request, expected := &wire.CommitRequest{}, &wire.IndexEntry{}
 			require.NoError(t, request.UnmarshalVT(recorded.Request))
 			require.NoError(t, expected.UnmarshalVT(recorded.Data))
-			pending, err := newPendingCommit(request.ConvertToExecuteRequest())
+			pending, err := newPendingCommit(request.ConvertToExecuteRequest(), &clustermap.Map{})
 			require.NoError(t, err)
 			entry := h.service.getGroup(request.GroupId).buildCommandEntry(pending.commands)
 			expected = &wire.IndexEntry{Writes: expected.Writes, ReservesVersions: expected.ReservesVersions}

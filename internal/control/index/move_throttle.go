@@ -46,8 +46,10 @@ func (t *moveThrottle) admitRequest(pending *pendingCommit, now time.Time) bool 
 	}
 	writeCount := 0
 	for _, command := range pending.commands {
-		if keyspan.Contains(t.span, command.GetFirstKey()) {
-			writeCount++
+		for key := range command.IterateKeys {
+			if keyspan.Contains(t.span, key) {
+				writeCount += max(len(command.Increment.GetRequests()), 1) // one for each change record
+			}
 		}
 	}
 	if pending.throttleDeadline.IsZero() {

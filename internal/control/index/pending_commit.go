@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/index/state"
@@ -53,8 +55,8 @@ type pendingCommand struct {
 // pendingCommands takes a command back once its entry is encoded.
 var pendingCommands = sync.Pool{New: func() any { return &pendingCommand{} }}
 
-// newPendingCommit fails unless every command is intact and valid.
-func newPendingCommit(request *wire.ExecuteRequest) (*pendingCommit, error) {
+// newPendingCommit fails unless every command is intact and valid, and has a form at the feature level of clusterMap.
+func newPendingCommit(request *wire.ExecuteRequest, clusterMap *clustermap.Map) (*pendingCommit, error) {
 	pending := &pendingCommit{byteCount: requestOverhead + request.SizeVT()}
 	if pending.byteCount > maxRequestBytes || len(request.Submissions) > maxRequestWriteCount {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "request has %d bytes and %d commands; the limits are %d and %d",
@@ -66,7 +68,13 @@ func newPendingCommit(request *wire.ExecuteRequest) (*pendingCommit, error) {
 		if err := command.decodeSubmission(submission); err != nil {
 			return nil, err
 		}
-		pending.commands[index], pending.maxEpoch = command, max(pending.maxEpoch, command.GetFirstPut().GetReceiptEpoch())
+		if !command.HasLegacyForm() && !clusterMap.HasFeatureLevel(release.FeatureLevel3) {
+			return nil, rpc.Errorf(rpc.CodeUnavailable, "the leader's map of epoch %d lacks feature level %d", clusterMap.Epoch, release.FeatureLevel3)
+		}
+		pending.commands[index] = command
+		for _, mutation := range command.Mutations {
+			pending.maxEpoch = max(pending.maxEpoch, mutation.GetPut().GetReceiptEpoch())
+		}
 	}
 	return pending, nil
 }
@@ -78,15 +86,20 @@ func (c *pendingCommand) decodeSubmission(submission *wire.Submission) error {
 		return rpc.Errorf(rpc.CodeUnavailable, "%v; check the memory of the gateway and the index leader", err)
 	case err != nil:
 		return rpc.Errorf(rpc.CodeInvalid, "%v", err)
-	case len(submission.Receipts) > maxReceiptCount:
-		return rpc.Errorf(rpc.CodeInvalid, "command has %d receipts; the limit is %d", len(submission.Receipts), maxReceiptCount)
+	case len(submission.Receipts) > maxReceiptCount*max(len(c.Mutations), 1):
+		return rpc.Errorf(rpc.CodeInvalid, "command has %d receipts; the limit is %d for each mutation", len(submission.Receipts), maxReceiptCount)
 	}
 	for _, mutation := range c.Mutations {
 		if err := checkMutationLimits(mutation); err != nil {
 			return err
 		}
 	}
-	return checkKeys(c.GetFirstKey())
+	for key := range c.IterateKeys {
+		if err := checkKeys(key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func checkMutationLimits(mutation *wire.Mutation) error {

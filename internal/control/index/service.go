@@ -120,6 +120,7 @@ func (s *Service) Register(server *rpc.Server) {
 	handle(server, wire.GetTerms, s.GetTerms)
 	handle(server, wire.WarmHeads, s.WarmHeads)
 	handle(server, wire.Execute, s.Execute)
+	handle(server, wire.TakeTurn, s.TakeTurn)
 	handle(server, wire.GetGroupTime, s.GetGroupTime)
 	handle(server, wire.ReportClock, s.ReportClock)
 	handle(server, wire.Commit, s.Commit)

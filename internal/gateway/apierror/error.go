@@ -50,7 +50,7 @@ func Invalidf(code, format string, arguments ...any) error {
 // ErrNotFound reports that a key is absent, as a linearizable fact.
 var ErrNotFound = &Error{KindNotFound, "key_not_found", "the key does not exist"}
 
-// ErrResultStored accompanies the KindNotFound of a write if every attempt with its idempotency key gets that result.
+// ErrResultStored accompanies the KindNotFound or KindConflict of a write if every attempt with its idempotency key gets that result.
 var ErrResultStored = errors.New("the index has stored this result")
 
 // Unavailablef promises that the request did not and will not take effect.

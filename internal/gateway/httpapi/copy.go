@@ -56,13 +56,19 @@ func serveWriteWithoutValue(exchange *httpserver.Exchange, operation *gateway.Op
 	return httpio.WriteJSON(exchange, http.StatusOK, content)
 }
 
-// checkPostIsCopy explains the usual mistake of sending a value with POST.
-func checkPostIsCopy(exchange *httpserver.Exchange) error {
-	if query, _ := url.ParseQuery(string(exchange.Target.Query)); query.Has("from_key") || query.Has("from_hash") {
-		return nil
+// checkPost takes the result of its route, which declares a copy. It explains the usual mistake of sending a value with POST.
+func checkPost(exchange *httpserver.Exchange, query url.Values, routeErr error) error {
+	if query == nil {
+		query, _ = url.ParseQuery(string(exchange.Target.Query))
+	}
+	switch {
+	case query.Has("increment"):
+		return cmp.Or(routeErr, checkIncrementInput(exchange, query))
+	case query.Has("from_key") || query.Has("from_hash"):
+		return routeErr
 	}
 	exchange.SetField("Allow", "GET, HEAD, PUT, POST, PATCH, DELETE")
-	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "POST needs from_key or from_hash; send a value with PUT")
+	return apierror.Errorf(apierror.KindMethodUnsupported, "method_not_allowed", "POST needs increment, from_key or from_hash; send a value with PUT")
 }
 
 // IsFormType reports whether contentType is the one that HTTP libraries add to a POST by themselves.

@@ -57,6 +57,11 @@ func writeError(exchange *httpserver.Exchange, err error) {
 	if errors.Is(err, apierror.ErrResultStored) {
 		exchange.SetField("X-Result-Stored", "1")
 	}
+	if checks, ok := errors.AsType[*failedChecksError](err); ok {
+		encoded, _ := json.Marshal(checks) // Its keys were decoded from JSON.
+		exchange.SetBody(encoded)
+		return
+	}
 	switch failure {
 	case apierror.ErrNotFound:
 		exchange.SetBody(notFoundBody)

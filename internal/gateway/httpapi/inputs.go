@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/encoding/atomicjson"
 	"github.com/corvane/certkv/internal/gateway/httpio"
 )
 
@@ -35,6 +36,7 @@ var (
 	streamRoute  = plainGetRoute.AcceptScopedTokens()
 	// A token is not stored, so a repetition has no effect.
 	tokensRoute = httpio.Route{{Method: http.MethodPost, Headers: retryHeaders, HasBody: true}}.AcceptScopedTokens()
+	atomicRoute = httpio.Route{{Method: http.MethodPost, Headers: retryHeaders, HasBody: true}}.AcceptScopedTokens()
 	// plainGetRoute is the route of a read that takes no input.
 	plainGetRoute = httpio.Route{{Method: http.MethodGet}}
 	locateRoute   = httpio.Route{{
@@ -53,7 +55,7 @@ func buildKeyRoute(keyParameters ...string) httpio.Route {
 		{Method: http.MethodGet, Parameters: withWait, Headers: conditionHeaders},
 		{Method: http.MethodHead, Parameters: withWait, Headers: conditionHeaders},
 		{Method: http.MethodPut, Parameters: withExpiry, Headers: putHeaders, HasBody: true},
-		{Method: http.MethodPost, Parameters: slices.Concat(withExpiry, []string{"from_key", "from_hash"}), Headers: copyHeaders},
+		{Method: http.MethodPost, Parameters: slices.Concat(withExpiry, []string{"from_key", "from_hash", "increment"}), Headers: copyHeaders},
 		{Method: http.MethodPatch, Parameters: withExpiry, Headers: optionHeaders},
 		{Method: http.MethodDelete, Parameters: keyParameters, Headers: optionHeaders},
 	}.AcceptScopedTokens()
@@ -71,6 +73,8 @@ func getTenantRoute(path []byte) httpio.Route {
 		return changesRoute
 	case tokensPath:
 		return tokensRoute
+	case atomicjson.Path:
+		return atomicRoute
 	case usagePath:
 		return plainGetRoute
 	case keyQueryPath:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"net/http"
 
+	"github.com/corvane/certkv/internal/encoding/atomicjson"
 	"github.com/corvane/certkv/internal/encoding/batch"
 	"github.com/corvane/certkv/internal/encoding/progress"
 	"github.com/corvane/certkv/internal/encoding/stream"
@@ -47,7 +48,7 @@ func (s *server) route(exchange *httpserver.Exchange, operation *gateway.Operati
 		return nil
 	}
 	switch string(path) {
-	case listPath, keyQueryPath, usagePath, changesPath, tokensPath:
+	case listPath, keyQueryPath, usagePath, changesPath, tokensPath, atomicjson.Path:
 		serveTenant(exchange, operation, path)
 		return nil
 	case batch.Path:

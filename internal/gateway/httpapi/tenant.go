@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/encoding/atomicjson"
 	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpio"
@@ -84,7 +85,7 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 	query, err := getTenantRoute(path).CheckRequest(exchange)
 	key, keyErr := parseKey(path, query)
 	if exchange.IsPost() && hasKey(path) {
-		err = cmp.Or(checkPostIsCopy(exchange), err)
+		err = checkPost(exchange, query, err)
 	}
 	// Admission precedes the input's errors, so that invalid requests count against the tenant's rate limit too.
 	if err := cmp.Or(httpio.StartAdmission(exchange, operation, grant.Tenant, key), err, keyErr); err != nil {
@@ -104,6 +105,8 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 	case tokensPath:
 		r.kind = inflight.KindRead
 		return serveCreateToken(exchange, operation)
+	case atomicjson.Path:
+		return serveAtomicWrite(exchange, operation)
 	case usagePath:
 		return serveUsage(exchange, operation, grant.Tenant)
 	}
@@ -112,6 +115,8 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 		return servePut(exchange, operation, key, query)
 	case exchange.IsDelete():
 		return serveDelete(exchange, operation, key)
+	case query.Has("increment"):
+		return serveIncrement(exchange, operation, key, query)
 	}
 	return serveWriteWithoutValue(exchange, operation, key, query)
 }

@@ -8,13 +8,20 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
-const maxCommandsPerRequest = 512
+const (
+	maxKeysPerRequest = 512
+	// incrementsPerKey is the number of combined increments that count as one key.
+	incrementsPerKey = 8
+)
 
 // Commit is a command, and what its attempts have returned.
 type Commit struct {
 	wire.CommandBuffer // if it is empty, only the group's time is requested
 	Receipts           []*wire.Receipt
-	GroupID            uint32
+	// ReceiptCounts and TurnID are those of wire.Submission.
+	ReceiptCounts []uint32
+	TurnID        uint64
+	GroupID       uint32
 	// EndsRound is set if no other put of the same round of stores still waits for receipts.
 	EndsRound bool
 	// Result and the leader's MapEpoch are set by an attempt that succeeds.
@@ -34,6 +41,7 @@ func (c *Commit) hasCommand() bool { return c.GetFirstKey() != nil }
 func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time) error {
 	commit.submission.Seal(&commit.Command)
 	commit.submission.Receipts, commit.deadline = commit.Receipts, deadline
+	commit.submission.ReceiptCounts, commit.submission.TurnId = commit.ReceiptCounts, commit.TurnID
 	commit.finished.Reset()
 	if len(commit.Receipts) > 0 {
 		c.commits.AddEarly(commit)
@@ -49,8 +57,10 @@ func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time
 }
 
 func (c *Client) sendCommits(commits []*Commit) {
-	describe := func(item *Commit) (uint32, int) { return item.GroupID, 1 }
-	eventloop.SplitBatch(commits, maxCommandsPerRequest, describe, c.sendCommitRequest)
+	describe := func(item *Commit) (uint32, int) {
+		return item.GroupID, max(len(item.Mutations), len(item.Increment.GetRequests())/incrementsPerKey, 1)
+	}
+	eventloop.SplitBatch(commits, maxKeysPerRequest, describe, c.sendCommitRequest)
 }
 
 func (c *Client) sendCommitRequest(groupID uint32, items []*Commit) {

@@ -52,6 +52,11 @@ func (a *Admitter) FlushRequestCounts(ctx context.Context) {
 	}
 }
 
+// SetBilledCounts makes the request count once for each of its keys.
+func (r *Request) SetBilledCounts(readCount, writeCount int) {
+	r.billedReadCount, r.billedWriteCount = readCount, writeCount
+}
+
 // meterRequest counts only a request that got an answer about its keys. A client repeats the others.
 func (r *Request) meterRequest(outcome Outcome) {
 	status := outcome.Status
@@ -59,7 +64,9 @@ func (r *Request) meterRequest(outcome Outcome) {
 		return
 	}
 	var byKind [kindCount]uint64
-	byKind[outcome.Kind] = 1
+	if byKind[KindRead], byKind[KindWrite] = uint64(r.billedReadCount), uint64(r.billedWriteCount); byKind == [kindCount]uint64{} {
+		byKind[outcome.Kind] = 1
+	}
 	counts := metering.Counts{
 		ReadCount: byKind[KindRead], WriteCount: byKind[KindWrite], ListCount: byKind[KindList], ReceivedBytes: uint64(outcome.ReceivedBytes),
 	}

@@ -57,9 +57,10 @@ type Request struct {
 	needsSlot bool
 	waiter    *admission.Waiter
 
-	callerDeadline time.Time // zero without SetTimeout
-	hasKey         bool
-	isResumed      bool
+	callerDeadline                    time.Time // zero without SetTimeout
+	billedReadCount, billedWriteCount int       // 0 unless the request counts once for each key
+	hasKey                            bool
+	isResumed                         bool
 
 	isAuthenticated bool
 	hasToken        bool                 // Authenticate has set tokenHash.
@@ -74,6 +75,7 @@ type Request struct {
 func (r *Request) Begin(admitter *Admitter, task *eventloop.Task, input Input, startedAt time.Time) {
 	r.admitter, r.Task, r.Input, r.StartedAt = admitter, task, input, startedAt
 	r.timing, r.Tenant, r.callerDeadline, r.isResumed = timing{}, clustermap.Account{}, time.Time{}, false
+	r.billedReadCount, r.billedWriteCount = 0, 0
 	r.updateDeadline()
 	admitter.Loop.Pacing.CountRequests(1)
 }
@@ -120,6 +122,14 @@ func (r *Request) confirmValidityAt(local bootclock.Reading) error {
 		return err
 	}
 	return r.ConfirmGrant()
+}
+
+// CheckValidity is the part of ConfirmValidity that needs no new evidence. Another task may call it while the request's waits.
+func (r *Request) CheckValidity() error {
+	if r.HasPausedSince(r.GetEarliestArrival()) {
+		return ErrPaused
+	}
+	return r.checkDeadlines(time.Now())
 }
 
 func (r *Request) checkDeadlines(now time.Time) error {

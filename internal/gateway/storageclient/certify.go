@@ -47,6 +47,8 @@ type Certification struct {
 	IsDuplicate bool
 	// IsReverificationOnly is set if Upload has no bytes.
 	IsReverificationOnly bool
+	// IsUrgent sends the stores, and all that wait for the next write round, at once.
+	IsUrgent bool
 	// Placement is that of the last receipts. Each round of a small body chooses its own, except for a reverification.
 	Placement body.Placement
 	// Epoch is that of the last receipts. The next round uses it unless the placement group needs a newer one.
@@ -151,6 +153,9 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 		certification.holders, certification.IsDuplicate = slices.Clone(group.Members), false
 	}
 	pendingCount := c.startStores(round, clusterMap, group.Members, certification.holders)
+	if certification.IsUrgent {
+		c.stores.Flush()
+	}
 
 	receipts, cause := round.receiptArray[:0:ref.GetRedundancy().DurableCount], errTooFewAnswers
 	fullCount := 0

@@ -37,6 +37,12 @@ type Request struct {
 	TTLMs          int64
 	ExpiresAtMs    int64
 	IsExpiryUpdate bool
+	IsIncrement    bool
+	Delta          int64
+	// IsCheck marks a part that has only its condition.
+	IsCheck bool
+	// Parts are those of an atomic write, whose IndexKey is only the tenant's id.
+	Parts []*Request
 }
 
 // ComputeRequestID returns the id of the result of a write with an Idempotency-Key.
@@ -69,6 +75,13 @@ func (r *Request) computeDigest() [sha256.Size]byte {
 	encoded = appendVarint(encoded, 11, uint64(r.TTLMs))
 	encoded = appendVarint(encoded, 12, uint64(r.ExpiresAtMs))
 	encoded = appendVarint(encoded, 30, protowire.EncodeBool(r.IsExpiryUpdate))
+	encoded = appendVarint(encoded, 31, protowire.EncodeBool(r.IsIncrement))
+	encoded = appendVarint(encoded, 32, uint64(r.Delta))
+	encoded = appendVarint(encoded, 33, protowire.EncodeBool(r.IsCheck))
+	for _, part := range r.Parts {
+		digest := part.computeDigest()
+		encoded = appendBytes(encoded, 34, digest[:])
+	}
 	return sha256.Sum256(encoded)
 }
 

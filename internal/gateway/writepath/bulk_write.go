@@ -144,8 +144,7 @@ func (w *Writer) checkEarliestExpiry(writes []BulkWrite) error {
 		case err != nil:
 			err = apierror.Unavailablef("index group %d did not answer: %v", groupID, err)
 		case expiresAt*1000 <= timeMs:
-			failure := apierror.Classify(newPastExpiryError(expiresAt))
-			return apierror.Errorf(failure.Kind, failure.Code, "key %.100q: %s", key, failure.Message)
+			return nameKey(key, newPastExpiryError(expiresAt))
 		case expiresAt*1000 <= latestTimeMs:
 			err = apierror.Unavailablef("key %.100q: index group %d cannot tell yet whether expires_at %d passed during its downtime", key, groupID, expiresAt)
 		default:

@@ -30,6 +30,8 @@ type pendingWrite struct {
 	// mutation is what the client has asked for. The command has it, unless refuse has replaced it.
 	mutation           *wire.Mutation
 	certification      storageclient.Certification // has no upload for a write without receipts
+	increment          *pendingIncrement           // nil for other writes
+	atomic             *pendingAtomic              // nil for other writes; mutation is its first one
 	clientDeadline     clientDeadline
 	sourceAbsence      error // a copy's answer to WRITE_STATUS_SOURCE_ABSENT
 	firstTimeRequestAt time.Time
@@ -49,10 +51,15 @@ func newPendingWrite() *pendingWrite {
 	return p
 }
 
-// getValueSize returns 0 for all but a put.
-func (p *pendingWrite) getValueSize() int { return int(p.mutation.GetPut().GetBody().GetSize()) }
+// getValueSize returns 0 for all but a put and an atomic write.
+func (p *pendingWrite) getValueSize() int {
+	if p.atomic != nil {
+		return p.atomic.requestBytes
+	}
+	return int(p.mutation.GetPut().GetBody().GetSize())
+}
 
-// refuse makes the write ask only for its stored result.
+// refuse makes the write's own command ask only for its stored result. refusal is nil for an increment that is admitted.
 func (p *pendingWrite) refuse(refusal error) {
 	p.refusal, p.certification.Upload = refusal, nil
 	p.Mutations, p.ResultQuery = nil, &wire.ResultQuery{Key: p.mutation.Key}
@@ -86,7 +93,9 @@ func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err er
 			return nil, err
 		}
 	}
-	if !request.IsBulkPart() { // The workers of a bulk write share messages without waiting for rounds.
+	// The workers of a bulk write share messages without waiting for rounds, and combined increments count as one write.
+	isPaced := !request.IsBulkPart() && pending.increment == nil
+	if isPaced {
 		w.service.Loop.Pacing.CountWrites(1)
 	}
 	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
@@ -97,7 +106,7 @@ func (w *Writer) commitWrite(pending *pendingWrite) (_ *wire.WriteResult, err er
 		err = w.attemptWrite(pending)
 		switch {
 		case err == nil:
-			if !request.IsBulkPart() && pending.getValueSize() <= maxSmallPutSize {
+			if isPaced && pending.getValueSize() <= maxSmallPutSize {
 				w.service.Loop.Pacing.RecordWriteLatency(request.GetAssignedTime() - startOffset)
 			}
 			return pending.Result, pending.convertStatus()
@@ -128,15 +137,8 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		return nil
 	}
 
-	if pending.certification.Upload != nil && pending.Receipts == nil && !pending.canOnlyReadResult() {
-		pending.Receipts, err = s.storage.Certify(request.Task, &pending.certification, request.Deadline)
-		request.EndStage(inflight.StageStore)
-		if err != nil {
-			return err
-		}
-		put := pending.mutation.GetPut()
-		pending.EndsRound = pending.certification.EndsRound
-		put.ReceiptEpoch, put.Body.Placement = pending.certification.Epoch, uint32(pending.certification.Placement)
+	if err := w.certifyBodies(pending); err != nil {
+		return err
 	}
 
 	if !pending.clientDeadline.isPresent() {
@@ -147,7 +149,15 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 	if err := request.ConfirmValidity(); err != nil { // This process may have been paused while the group's elapsed time stood still.
 		return err
 	}
-	err = s.index.Commit(request.Task, &pending.Commit, request.Deadline)
+	isSent := false
+	if pending.isCombinable() {
+		if isSent, err = w.commitIncrement(pending); !isSent && err != nil {
+			return err
+		}
+	}
+	if !isSent {
+		err = s.index.Commit(request.Task, &pending.Commit, request.Deadline)
+	}
 	isCanceled := err == nil && pending.Result.Status == wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED &&
 		w.cancelUnansweredAttempts(pending)
 	pending.recordAttempt(err, isCanceled)
@@ -158,6 +168,39 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		return pending.describeRefusal(indexclient.ErrRangeMoving)
 	}
 	return s.evaluateResult(pending)
+}
+
+// certifyBodies sets pending.Receipts, unless the attempt has or needs none.
+func (w *Writer) certifyBodies(pending *pendingWrite) (err error) {
+	switch {
+	case pending.Receipts != nil || pending.canOnlyReadResult():
+	case pending.certification.Upload != nil:
+		pending.Receipts, err = w.certifyPut(pending.mutation.GetPut(), &pending.certification)
+		pending.EndsRound = err == nil && pending.certification.EndsRound
+	case pending.atomic != nil && pending.CountPuts() > 0:
+		err = w.certifyAtomicPuts(pending)
+	}
+	return err
+}
+
+// certifyPut runs one round of stores, and gives put the epoch and the placement of its receipts.
+func (w *Writer) certifyPut(put *wire.Put, certification *storageclient.Certification) ([]*wire.Receipt, error) {
+	receipts, err := w.service.storage.Certify(w.request.Task, certification, w.request.Deadline)
+	w.request.EndStage(inflight.StageStore)
+	if err == nil {
+		put.ReceiptEpoch, put.Body.Placement = certification.Epoch, uint32(certification.Placement)
+	}
+	return receipts, err
+}
+
+// discardReceipts makes the next attempt store its bodies again, at epoch or later.
+func (p *pendingWrite) discardReceipts(epoch uint64) {
+	p.Receipts, p.ReceiptCounts, p.certification.Epoch = nil, nil, epoch
+	if p.atomic != nil {
+		for index := range p.atomic.puts {
+			p.atomic.puts[index].receipts, p.atomic.puts[index].certification.Epoch = nil, epoch
+		}
+	}
 }
 
 // cancelUnansweredAttempts frees a write whose key has left the group of its fixed deadline, so that it can take a new
@@ -190,10 +233,15 @@ func (s *Service) routeWrite(pending *pendingWrite, deadline time.Time) (ok bool
 
 // evaluateResult returns nil for a final result, and otherwise the reason for another attempt.
 func (s *Service) evaluateResult(pending *pendingWrite) error {
-	switch pending.Result.Status {
+	switch status := pending.Result.Status; status {
 	case wire.WriteStatus_WRITE_STATUS_STALE_EPOCH, wire.WriteStatus_WRITE_STATUS_MAP_BEHIND:
-		pending.Receipts, pending.certification.Epoch = nil, min(pending.MapEpoch, s.Maps.Get().Epoch)
+		pending.discardReceipts(min(pending.MapEpoch, s.Maps.Get().Epoch))
 		return errMapsDiffer
+	case wire.WriteStatus_WRITE_STATUS_VALUE_CHANGED, wire.WriteStatus_WRITE_STATUS_QUERY_REQUIRED, wire.WriteStatus_WRITE_STATUS_NO_RESULT:
+		if pending.increment == nil || pending.refusal != nil {
+			return nil
+		}
+		return pending.increment.evaluateConflict(status)
 	case wire.WriteStatus_WRITE_STATUS_DEADLINE_EXCEEDED:
 		if pending.clientDeadline.isBinding {
 			return nil
@@ -225,8 +273,12 @@ func (p *pendingWrite) describeRefusal(cause error) error {
 
 func (p *pendingWrite) convertStatus() error {
 	switch status := p.Result.Status; status {
-	case wire.WriteStatus_WRITE_STATUS_COMMITTED:
+	case wire.WriteStatus_WRITE_STATUS_COMMITTED, wire.WriteStatus_WRITE_STATUS_INCREMENTED:
 		return nil
+	case wire.WriteStatus_WRITE_STATUS_NOT_AN_INTEGER:
+		return errors.Join(errNotAnInteger, apierror.ErrResultStored)
+	case wire.WriteStatus_WRITE_STATUS_OVERFLOW:
+		return errors.Join(errValueOverflow, apierror.ErrResultStored)
 	case wire.WriteStatus_WRITE_STATUS_NO_RESULT:
 		return cmp.Or(p.refusal, errNoResult)
 	case wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED:

@@ -18,8 +18,15 @@ const (
 	retentionMargin   = 10 * time.Second
 )
 
-// identifyWrite sets the key, the condition, and the request id and deadline under which pending takes effect at most once.
-func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Options) (err error) {
+// identifyWrite is identifyCommand for a write of one key.
+func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Options) error {
+	pending.mutation.Key = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), w.request.Tenant.ID, key)
+	pending.mutation.Condition = options.Condition
+	return w.identifyCommand(pending, options)
+}
+
+// identifyCommand sets the request id and the deadline under which pending takes effect at most once.
+func (w *Writer) identifyCommand(pending *pendingWrite, options Options) (err error) {
 	if err := w.request.ConfirmValidity(); err != nil {
 		return err
 	}
@@ -27,8 +34,6 @@ func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Option
 		return err
 	}
 	mutation, identity, valueSize := pending.mutation, pending.Identity, pending.getValueSize()
-	mutation.Key = wire.AppendIndexKey(make([]byte, 0, wire.TenantIDSize+len(key)), w.request.Tenant.ID, key)
-	mutation.Condition = options.Condition
 	if pending.clientDeadline, err = w.service.parseClientDeadline(options.Deadline, mutation.Key); err != nil {
 		return err
 	}
@@ -44,8 +49,9 @@ func (w *Writer) identifyWrite(pending *pendingWrite, key []byte, options Option
 		rand.Read(identity.RequestId)
 		return nil
 	}
-	identity.RequestId = writeid.ComputeRequestID(mutation.Key, options.IdempotencyKey)
-	identity.Fingerprint = describeRequest(mutation).ComputeFingerprint()
+	described := pending.describeRequest()
+	identity.RequestId = writeid.ComputeRequestID(described.IndexKey, options.IdempotencyKey)
+	identity.Fingerprint = described.ComputeFingerprint()
 	identity.RetentionMs = uint32(getRetention(valueSize).Milliseconds())
 	// An SDK's last retry can follow two timeouts of 60 s.
 	if options.Attempt != AttemptUnmarked || pending.clientDeadline.isPresent() && isRepeatable {
@@ -65,22 +71,34 @@ func (w *Writer) waitForMap() error {
 	return apierror.Unavailablef("the gateway has no cluster map yet")
 }
 
-// identifyContent lets the index refuse a retry that would undo a later write.
+// identifyContent lets the index refuse a retry that would undo a later write. Only the Workers KV SDKs rely on it,
+// and they send neither increments nor atomic writes.
 func (w *Writer) identifyContent(pending *pendingWrite, attempt ClientAttempt) {
-	if attempt == AttemptUnmarked {
+	if attempt == AttemptUnmarked || pending.increment != nil || pending.atomic != nil {
 		return
 	}
 	identity := pending.Identity
-	identity.ContentId, identity.IsClientRetry = describeRequest(pending.mutation).ComputeContentID(), attempt >= AttemptRetry
+	identity.ContentId, identity.IsClientRetry = pending.describeRequest().ComputeContentID(), attempt >= AttemptRetry
 	identity.IsFirstAttemptAnswered = attempt == AttemptRetryAfterAnswer
 }
 
-// describeRequest requires that mutation has only what the client has sent.
-func describeRequest(mutation *wire.Mutation) *writeid.Request {
+// describeRequest requires that the write has only what the client has sent.
+func (p *pendingWrite) describeRequest() *writeid.Request {
+	switch {
+	case p.increment != nil:
+		return p.increment.describeRequest(p.mutation.Key)
+	case p.atomic != nil:
+		return p.atomic.describeRequest()
+	}
+	return describeMutation(p.mutation)
+}
+
+func describeMutation(mutation *wire.Mutation) *writeid.Request {
 	put := mutation.GetPut()
 	request := &writeid.Request{
 		IndexKey: mutation.Key, Hash: put.GetBody().GetHash(), ValueSize: put.GetBody().GetSize(),
 		ContentType: put.GetContentType(), Metadata: put.GetMetadata(), IsExpiryUpdate: mutation.GetExpiryUpdate() != nil,
+		IsCheck: mutation.GetCheck() != nil,
 	}
 	request.TTLMs, request.ExpiresAtMs = mutation.GetExpiry()
 	if condition := mutation.Condition; condition != nil {

@@ -47,10 +47,7 @@ func (w *Writer) Put(key []byte, upload *Upload, attributes Attributes, options 
 // Store stores upload, and returns once its head is committed.
 func (p *CheckedPut) Store(upload *Upload, options Options) (*wire.WriteResult, error) {
 	w, key, attributes := p.Writer, p.key, p.attributes
-	// The slowest storage node may use the value after the response, so it takes its memory along.
-	if w.request.Reservation.GetSize() > 0 {
-		upload.OnUnused = new(w.request.Reservation.Split(int64(upload.Size))).Release
-	}
+	w.transferReservation(upload)
 	defer upload.Release()
 	if err := w.request.AuthorizeValueSize(upload.Size); err != nil {
 		return nil, err
@@ -79,6 +76,13 @@ func (p *CheckedPut) Store(upload *Upload, options Options) (*wire.WriteResult, 
 		w.cacheValue(pending.mutation.Key, upload, smallValue)
 	}
 	return result, err
+}
+
+// transferReservation gives upload its memory, because the slowest storage node may use it after the response.
+func (w *Writer) transferReservation(upload *Upload) {
+	if w.request.Reservation.GetSize() > 0 {
+		upload.OnUnused = new(w.request.Reservation.Split(int64(upload.Size))).Release
+	}
 }
 
 // offerSmallValue sends a value that is cached by key to its index leader, and returns it. It returns nil for others.

@@ -1,5 +1,5 @@
-// Package writepath serves puts, deletes, copies and expiry updates. put.go has a put from start to end, and commit.go
-// the attempts that every kind of write makes:
+// Package writepath serves puts, deletes, copies, expiry updates, increments and atomic writes. put.go has a put
+// from start to end, and commit.go the attempts that every kind of write makes:
 //
 //	authorize → identify → charge the quota → (route → certify (storageclient) → commit (indexclient)) until final
 package writepath
@@ -28,6 +28,8 @@ type Service struct {
 	storage       *storageclient.Client
 	cache         *bodycache.Cache
 	reads         *readpath.Service
+	directory     *tenants.Directory
+	increments    incrementQueues
 	tenants       tenants.Table[tenantState]
 	tenantRoutes  tenantRouteCache
 	indexDistance indexDistance
@@ -45,6 +47,7 @@ func StartService(admitter *inflight.Admitter, index *indexclient.Client, storag
 	cache *bodycache.Cache, reads *readpath.Service,
 ) *Service {
 	s := &Service{Base: admitter.Base, scheduler: admitter.Scheduler, index: index, storage: storage, cache: cache, reads: reads}
+	s.directory, s.increments.queues = admitter.Directory, map[queueKey]*incrementQueue{}
 	s.Go(func(ctx context.Context) { s.Maps.Follow(ctx, s.countGateways) })
 	s.Go(func(ctx context.Context) { s.tenants.SweepContinually(ctx, admitter.Directory) })
 	return s

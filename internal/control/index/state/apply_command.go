@@ -23,7 +23,7 @@ type plannedMutation struct {
 func (m *Machine) applyCommands(entry decodedEntry) ([]Outcome, error) {
 	// In this short loop the cache misses of many commands overlap.
 	for index := range entry.commands {
-		if c := &entry.commands[index]; !c.isDamaged {
+		if c := &entry.commands[index]; !c.isDamaged && c.Increment == nil {
 			m.results.prefetch(getResultID(requestResult, c))
 			m.getModifiedIndex(c.GetFirstKey()).Load()
 		}
@@ -46,6 +46,9 @@ func (m *Machine) applyCommand(entry decodedEntry, c *command) (Outcome, error) 
 	if c.isDamaged {
 		return Outcome{Status: wire.WriteStatus_WRITE_STATUS_CHECKSUM_MISMATCH}, nil
 	}
+	if c.Increment != nil {
+		return m.applyIncrement(entry, c)
+	}
 	if c.versionRule == versionAlways {
 		m.next.lastVersion++
 	}
@@ -62,6 +65,12 @@ func (m *Machine) applyCommand(entry decodedEntry, c *command) (Outcome, error) 
 	}
 	if status == accepted {
 		outcome = m.mutateKeys(c)
+	} else if status == wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED && len(m.plan) > 1 {
+		for index := range m.plan {
+			if m.checkMutation(&m.plan[index]) == status {
+				outcome.addFailedCondition(index)
+			}
+		}
 	}
 	m.recordOutcome(c, len(entry.commands), outcome)
 	return outcome, nil
@@ -71,7 +80,8 @@ func (m *Machine) applyCommand(entry decodedEntry, c *command) (Outcome, error) 
 func isFinal(status wire.WriteStatus) bool {
 	switch status {
 	case accepted, wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED, wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST,
-		wire.WriteStatus_WRITE_STATUS_SOURCE_ABSENT, wire.WriteStatus_WRITE_STATUS_SUPERSEDED:
+		wire.WriteStatus_WRITE_STATUS_SOURCE_ABSENT, wire.WriteStatus_WRITE_STATUS_SUPERSEDED,
+		wire.WriteStatus_WRITE_STATUS_NOT_AN_INTEGER, wire.WriteStatus_WRITE_STATUS_OVERFLOW:
 		return true
 	default:
 		return false
@@ -99,7 +109,7 @@ func (m *Machine) validateCommand(entry decodedEntry, c *command) (wire.WriteSta
 		if status != accepted {
 			return status, nil
 		}
-		if err := m.readMutated(entry, c, c.position+index, &planned); err != nil {
+		if err := m.readMutated(entry, c, c.keyPosition+index, &planned); err != nil {
 			return 0, err
 		}
 		if m.isWriteUndecided(entry.IndexEntry, mutation, planned.previous) {
@@ -168,6 +178,10 @@ func (m *Machine) checkMutation(planned *plannedMutation) wire.WriteStatus {
 	switch {
 	case planned.GetAbsentSource() != nil:
 		return wire.WriteStatus_WRITE_STATUS_SOURCE_ABSENT
+	case planned.GetRejectedIncrement().GetIsOverflow():
+		return wire.WriteStatus_WRITE_STATUS_OVERFLOW
+	case planned.GetRejectedIncrement() != nil:
+		return wire.WriteStatus_WRITE_STATUS_NOT_AN_INTEGER
 	case store.IsExpired(planned.expiry.ExpiresAtMs, m.next.TimeMs):
 		return wire.WriteStatus_WRITE_STATUS_EXPIRY_IN_PAST
 	case !IsConditionMet(planned.Condition, liveVersion), planned.GetExpiryUpdate() != nil && liveVersion == 0:
@@ -199,6 +213,9 @@ func (m *Machine) mutateKeys(c *command) Outcome {
 	}
 	for index := range m.plan {
 		planned := &m.plan[index]
+		if planned.GetCheck() != nil {
+			continue
+		}
 		head := m.buildHead(c, planned, outcome.Version)
 		m.replaceHead(planned.Key, planned.previous, head)
 		if planned.GetPut() != nil {

@@ -43,7 +43,7 @@ func (m *Machine) isAttemptSuperseded(c *command, liveVersion uint64) bool {
 	return ok && stored.Version != liveVersion
 }
 
-// storeContentResults takes two positions, from position on, that no key of the entry has.
+// storeContentResults takes two positions, from position on, that no command of the entry has.
 func (m *Machine) storeContentResults(c *command, position int, outcome Outcome) {
 	identity := c.Identity
 	if len(identity.ContentId) == 0 {

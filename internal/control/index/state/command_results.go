@@ -63,9 +63,9 @@ func (m *Machine) findOutcome(c *command) (Outcome, bool) {
 	return stored.getOutcome(c.Identity.Fingerprint), ok
 }
 
-// recordOutcome stores the results of c. keyCount is that of its entry.
-func (m *Machine) recordOutcome(c *command, keyCount int, outcome Outcome) {
-	m.storeContentResults(c, keyCount+2*c.position, outcome)
+// recordOutcome stores the results of c. commandCount is that of its entry.
+func (m *Machine) recordOutcome(c *command, commandCount int, outcome Outcome) {
+	m.storeContentResults(c, commandCount+2*c.position, outcome)
 	kind := requestResult
 	if c.Mutations[0].GetAbsentSource() != nil {
 		kind = absentSourceResult
@@ -80,13 +80,17 @@ func (m *Machine) getRetentionEnd(keepUntilMs int64, retentionMs uint32) int64 {
 	return roundRetentionEnd(max(keepUntilMs, elapsedMs+int64(retentionMs)), elapsedMs)
 }
 
-// storeResult also tells a running move about the key. Each call for an entry needs its own position.
+// storeResult also tells a running move about each key. Each call for a request needs its own position in the entry.
 func (m *Machine) storeResult(kind resultKind, c *command, position int, result storedResult) {
-	key := c.GetFirstKey()
-	record := resultRecord{getResultID(kind, c), store.GetTenantID(key), result}
+	record := resultRecord{getResultID(kind, c), store.GetTenantID(c.GetFirstKey()), result}
 	m.results.add(record)
-	if m.next.IsMoving(key, PhaseExporting) {
-		m.set(store.AppendNumberedKey(nil, store.ChangePrefix, m.next.AppliedIndex, uint64(position)), append(record.appendTo(nil), key...))
+	// The high bits count a command's keys or its increments. It has several of one at most.
+	number := uint64(c.requestIndex)<<32 | uint64(position)
+	for key := range c.IterateKeys {
+		if m.next.IsMoving(key, PhaseExporting) {
+			m.set(store.AppendNumberedKey(nil, store.ChangePrefix, m.next.AppliedIndex, number), append(record.appendTo(nil), key...))
+		}
+		number += 1 << 32
 	}
 }
 

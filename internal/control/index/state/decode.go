@@ -32,8 +32,10 @@ type command struct {
 	wire.CommandBuffer
 	// isDamaged reports a checksum mismatch. The command is then empty.
 	isDamaged bool
-	// position is that of the command's first key among the keys of its entry.
-	position      int
+	// position is that of the command in its entry, and keyPosition that of its first key among the entry's keys.
+	position, keyPosition int
+	// requestIndex selects the increment whose identity and deadline the command has at the moment.
+	requestIndex  int
 	receiptChecks []*wire.ReceiptCheck // one for each put
 	versionRule   versionRule
 	legacy        legacyPut
@@ -84,13 +86,16 @@ func (d *entryDecoder) decodeEntry(data []byte) (decodedEntry, error) {
 	}
 	count := len(entry.Commands) + len(entry.Writes)
 	d.commands = slices.Grow(d.commands[:0], count)[:count]
-	for position := 0; position < count && err == nil; position++ {
+	for position, keyPosition := 0, 0; position < count && err == nil; position++ {
 		next := &d.commands[position]
-		next.position = position // While wire.MaxMutationCount is 1, each command has one key.
+		next.position, next.keyPosition, next.requestIndex = position, keyPosition, 0
 		if position < len(entry.Commands) {
 			err = next.decodeLogged(entry.Commands[position])
 		} else {
 			err = next.convertLoggedWrite(entry.Writes[position-len(entry.Commands)], entry.ReservesVersions)
+		}
+		if keyPosition += max(len(next.Mutations), 1); next.isDamaged {
+			entry.BasisIndex = 0 // Its number of keys is unknown, and so are the positions of the later previous heads.
 		}
 	}
 	entry.commands = d.commands
@@ -104,7 +109,7 @@ func (c *command) decodeLogged(logged *wire.LoggedCommand) error {
 	if c.isDamaged {
 		return nil
 	}
-	if err == nil && c.GetFirstPut() != nil && len(c.receiptChecks) == 0 {
+	if err == nil && len(c.receiptChecks) < c.CountPuts() {
 		return errors.New("a put has no receipt check")
 	}
 	if len(c.Mutations) > 0 {
@@ -112,6 +117,9 @@ func (c *command) decodeLogged(logged *wire.LoggedCommand) error {
 	}
 	if logged.IsDeadlineForeign {
 		*c.Deadline = wire.CommandDeadline{} // It has passed.
+		for _, request := range c.Increment.GetRequests() {
+			request.Deadline = c.Deadline
+		}
 	}
 	return err
 }

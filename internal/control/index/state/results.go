@@ -28,13 +28,6 @@ const (
 
 type requestID [RequestIDSize]byte
 
-// Outcome is a wire.WriteResult without pointers.
-type Outcome struct {
-	Version     uint64
-	ExpiresAtMs int64
-	Status      wire.WriteStatus
-}
-
 type storedResult struct {
 	Outcome
 	fingerprint uint64
