@@ -28,7 +28,7 @@ func TestListedValueAndEntryAreOfOneVersionWhenTheKeyChanges(t *testing.T) {
 					return &wire.ListKeysResponse{NextStart: request.End, Entries: new(wire.ListPacker).AppendEntry(nil, entry)}
 				}
 				c.OnLookup = func(uint32, *wire.LookupRequest) (*wire.Head, error) { return change.head, nil }
-				c.Bodies[1][body.Sum(nil)] = []byte{}
+				c.Bodies[4][body.Sum(nil)] = []byte{}
 				c.LeaderValue = []byte("newer")
 			})
 			var actual []any
