@@ -31,6 +31,7 @@ paths:
       tags: [tenant]
       parameters:
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/AsOf"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
@@ -49,6 +50,7 @@ paths:
       tags: [tenant]
       parameters:
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/AsOf"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
       responses:
@@ -82,6 +84,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Increment"
         - $ref: "#/components/parameters/FromKey"
+        - $ref: "#/components/parameters/AsOf"
         - $ref: "#/components/parameters/FromHash"
         - $ref: "#/components/parameters/Metadata"
         - $ref: "#/components/parameters/TTL"
@@ -139,6 +142,7 @@ paths:
       tags: [tenant]
       parameters:
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/AsOf"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Range"
@@ -157,6 +161,7 @@ paths:
       tags: [tenant]
       parameters:
         - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/AsOf"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
       responses:
@@ -190,6 +195,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Increment"
         - $ref: "#/components/parameters/FromKey"
+        - $ref: "#/components/parameters/AsOf"
         - $ref: "#/components/parameters/FromHash"
         - $ref: "#/components/parameters/Metadata"
         - $ref: "#/components/parameters/TTL"
@@ -291,6 +297,7 @@ paths:
         - {name: end, in: query, description: "Lists only lower keys, in either order.", schema: {type: string}}
         - {name: reverse, in: query, description: Lists in descending order. It excludes start_after., schema: {type: boolean}}
         - {name: values, in: query, description: Adds each value of up to 32 KiB. Each is billed as a read., schema: {type: boolean}}
+        - $ref: "#/components/parameters/AsOf"
         - name: cursor
           in: query
           description: The cursor of the previous page.
@@ -339,6 +346,24 @@ paths:
                         is_deleted: {type: boolean}
                   cursor: {type: string}
                   has_more: {type: boolean, description: Later changes may already exist.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/versions:
+    get:
+      operationId: listVersions
+      summary: List the versions in a key's history
+      tags: [tenant]
+      parameters:
+        - $ref: "#/components/parameters/TenantID"
+        - $ref: "#/components/parameters/Timeout"
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: cursor, in: query, description: From a response for the same key., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+      responses:
+        "200":
+          description: Newest first.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/VersionPage"}
         default: {$ref: "#/components/responses/Error"}
   /v1/batch:
     parameters:
@@ -1144,6 +1169,13 @@ components:
       in: query
       description: A control or storage node. The default is this gateway.
       schema: {type: string}
+    AsOf:
+      name: as_of
+      in: query
+      description: >-
+        Reads the state at this time, in Unix seconds with up to three decimals. In a copy it applies to from_key.
+        Outside the tenant's history, the answer is 410 history_unavailable.
+      schema: {type: number, minimum: 0}
     FromKey: {name: from_key, in: query, description: The key to copy. It excludes from_hash., schema: {type: string}}
     Increment:
       name: increment
@@ -1352,6 +1384,25 @@ components:
         value_bytes: {type: integer, format: int64}
         quota_bytes: {type: integer, format: int64}
         requests_per_second: {type: integer, format: int64}
+        history_bytes: {type: integer, format: int64, description: "The keys, values and metadata in the history, if there are any."}
+    VersionPage:
+      type: object
+      required: [versions, complete_since, cursor]
+      properties:
+        versions: {type: array, items: {$ref: "#/components/schemas/KeyVersion"}}
+        complete_since: {type: number, description: The earliest as_of of the key.}
+        cursor: {type: string, nullable: true, description: "null on the last page."}
+    KeyVersion:
+      type: object
+      required: [version, written_at, written_at_ms, is_deleted, size, hash, expires_at]
+      properties:
+        version: {type: string}
+        written_at: {type: integer, format: int64, nullable: true, description: "Unix seconds, rounded up. null if it precedes complete_since."}
+        written_at_ms: {type: integer, format: int64, nullable: true, description: Unix milliseconds.}
+        is_deleted: {type: boolean, description: "A delete, or the removal of an expired key."}
+        size: {type: integer}
+        hash: {type: string, nullable: true}
+        expires_at: {type: integer, format: int64, nullable: true}
     Health:
       type: object
       required: [status]

@@ -45,6 +45,8 @@ var (
 	ErrPreconditionFailed = transport.ErrPreconditionFailed
 	// ErrCursorExpired means that the changes after a cursor are no longer known. Take a new one, and list the keys again.
 	ErrCursorExpired = transport.ErrCursorExpired
+	// ErrHistoryUnavailable means that the tenant's history does not cover the requested time.
+	ErrHistoryUnavailable = transport.ErrHistoryUnavailable
 	// ErrRateLimited means that the tenant was still over its request rate at the last attempt.
 	ErrRateLimited = transport.ErrRateLimited
 	// ErrUnavailable means that no gateway served the request within the retry timeout.
@@ -95,6 +97,7 @@ func (e *Entry) GetExpiryTime() time.Time {
 type Usage struct {
 	KeyCount          uint64 `json:"key_count"`
 	ValueBytes        uint64 `json:"value_bytes"`
+	HistoryBytes      uint64 `json:"history_bytes"`
 	QuotaBytes        uint64 `json:"quota_bytes"`
 	RequestsPerSecond uint32 `json:"requests_per_second"`
 }

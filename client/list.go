@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/transport"
@@ -26,6 +27,8 @@ type ListOptions struct {
 	IsReverse bool
 	// HasValues sets Entry.Value for each value of up to 32 KiB. Each counts as a read, and a page may be short.
 	HasValues bool
+	// AsOf, unless zero, lists the keys of that time from the tenant's history. All pages are then one snapshot.
+	AsOf time.Time
 	// Cursor continues the scan that returned it.
 	Cursor string
 	// PageSize is 1 to MaxListLimit; 0 means MaxListLimit.
@@ -43,7 +46,7 @@ type Page struct {
 
 // ListPage returns one page of keys in byte order, or its reverse.
 func (c *Client) ListPage(ctx context.Context, options ListOptions) (*Page, error) {
-	target := "/v1/keys?prefix=" + escapeQuery(options.Prefix)
+	target := "/v1/keys?prefix=" + escapeQuery(options.Prefix) + buildAsOfQuery(options.AsOf)
 	if options.Cursor != "" {
 		target += "&cursor=" + escapeQuery(options.Cursor)
 	} else if options.StartAfter != "" {

@@ -34,6 +34,8 @@ type GetOptions struct {
 	// CacheTTL lets an edge process answer with a value that was current that long ago, in whole seconds. A gateway
 	// returns the latest.
 	CacheTTL time.Duration
+	// AsOf, unless zero, reads the version of that time from the tenant's history. It excludes Wait.
+	AsOf time.Time
 }
 
 func (o *GetOptions) buildHeader() (transport.Header, error) {
@@ -73,7 +75,7 @@ func (c *Client) Get(ctx context.Context, key string, options *GetOptions) (*Ite
 		target += "&cache_ttl=" + strconv.FormatInt(seconds, 10)
 	}
 	var item *Item
-	request := &transport.Request{Method: http.MethodGet, Target: target + waitQuery, Header: header, Wait: options.Wait}
+	request := &transport.Request{Method: http.MethodGet, Target: target + waitQuery + buildAsOfQuery(options.AsOf), Header: header, Wait: options.Wait}
 	request.Decode = func(response *transport.Response) (err error) {
 		if response.StatusCode != http.StatusNotModified {
 			item, err = decodeItem(key, response, options)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,14 +14,19 @@ func newCopyKeyCommand() *cobra.Command {
 	var options client.PutOptions
 	var metadata string
 	var isHash bool
+	var asOf pastTime
 	command := newTenantCommand("copy SOURCE KEY", "Store a value that the tenant already has, without an upload", expectArguments(2, 2), func(call *tenantCall) error {
 		options.Metadata = []byte(metadata)
 		if isHash {
 			return show(call, display.AddWriteResult)(call.client.PutByHash(call.ctx, call.arguments[1], call.arguments[0], &options))
+		} else if call.command.Flags().Changed("as-of") {
+			return show(call, display.AddWriteResult)(call.client.CopyAsOf(call.ctx, call.arguments[0], time.Time(asOf), call.arguments[1], &options))
 		}
 		return show(call, display.AddWriteResult)(call.client.Copy(call.ctx, call.arguments[0], call.arguments[1], &options))
 	})
 	command.Flags().BoolVar(&isHash, "hash", false, "SOURCE is the hash of a value, not a key")
+	command.Flags().Var(&asOf, "as-of", "copy SOURCE as it was at "+asOfUsage)
+	command.MarkFlagsMutuallyExclusive("hash", "as-of")
 	addPutFlags(command, &options, &metadata)
 	return command
 }

@@ -95,6 +95,7 @@ func newGetCommand() *cobra.Command {
 	command.Flags().Uint64Var(&options.IfNotVersion, "if-not-version", 0, "fail if the key has this version")
 	command.Flags().Var((*timeToLive)(&options.CacheTTL), "cache-ttl", "let an edge process answer with a value that was current this long ago")
 	command.Flags().Var((*timeToLive)(&options.Wait), "wait", "wait this long, up to 5m, until the key exists or no longer has --if-not-version")
+	command.Flags().Var((*pastTime)(&options.AsOf), "as-of", "read the key as it was at "+asOfUsage)
 	command.Flags().Var((*byteSize)(&options.Offset), "offset", "first byte to read")
 	command.Flags().Var((*byteSize)(&options.Length), "length", "number of bytes to read (default: the rest)")
 	for _, name := range []string{"output", "offset", "length"} {
@@ -150,6 +151,7 @@ func newListCommand() *cobra.Command {
 	flags.StringVar(&options.End, "end", "", "list only keys below this one")
 	flags.BoolVar(&options.IsReverse, "reverse", false, "list in descending order")
 	flags.BoolVar(&options.HasValues, "values", false, "add each value of up to 32 KiB; with --json, in base64")
+	flags.Var((*pastTime)(&options.AsOf), "as-of", "list the keys as they were at "+asOfUsage)
 	flags.Uint64Var(&limit, "limit", 0, "stop after this many keys (default: all)")
 	flags.BoolVarP(&isKeysOnly, "keys-only", "q", false, "write one key per line")
 	command.MarkFlagsMutuallyExclusive("json", "keys-only")

@@ -31,6 +31,7 @@ func TestKeysOnRealCluster(t *testing.T) {
 	checkWaitsAndChanges(t, sh, tenant)
 	checkExportRoundTrip(t, sh, tenant)
 	checkIncrementsAndAtomicWrites(t, sh)
+	checkRevert(t, sh, tenant)
 }
 
 func TestUnknownOutcomePrintsATokenThatRepeatsTheWrite(t *testing.T) {

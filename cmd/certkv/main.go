@@ -56,7 +56,7 @@ func newRootCommand(arguments []string) *cobra.Command {
 	}
 	addGroup(root, "Keys", newPutCommand(), newGetCommand(), newHeadCommand(), newCopyKeyCommand(), newRenewExpiryCommand(), newDeleteCommand(), newDeletePrefixCommand(),
 		newIncrementCommand(), newAtomicCommand(),
-		newListCommand(), newWatchCommand(),
+		newListCommand(), newWatchCommand(), newVersionsCommand(), newRevertCommand(),
 		newScopedTokenCommand(), newUsageCommand(), newImportCommand(), newExportCommand())
 	if selected, _, _ := root.Find(arguments); selected != root {
 		return root

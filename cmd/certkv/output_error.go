@@ -10,7 +10,7 @@ var errResultLost = errors.New("the command took effect, but its result could no
 
 // classifyOutputError keeps a script from taking an applied write for a refused one.
 func (i *invocation[Client]) classifyOutputError(err error) error {
-	readOnlyCommands := []string{"export", "head", "list", "locate", "missing", "show", "status", "usage", "verify"}
+	readOnlyCommands := []string{"export", "head", "list", "locate", "missing", "show", "status", "usage", "verify", "versions"}
 	if err == nil || slices.Contains(readOnlyCommands, i.command.Name()) {
 		return err
 	}

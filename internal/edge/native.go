@@ -36,7 +36,7 @@ var (
 	nativeProtocol = protocol{serveNative, writeNativeError}
 
 	// keylessPaths are the other tenant routes. No admin route is among them, whatever the token.
-	keylessPaths = []string{listPath, changesPath, tokensPath, atomicjson.Path, "/v1/usage"}
+	keylessPaths = []string{listPath, changesPath, tokensPath, atomicjson.Path, "/v1/usage", "/v1/versions"}
 
 	// A get with one of uncachedHeaders goes to a gateway as it is.
 	uncachedHeaders = []string{"If-Match", "If-None-Match", "Range", "Origin", attribute.CachedHashHeader, attribute.RenewConfirmationHeader, "X-Server-Timing"}
@@ -174,6 +174,9 @@ func serveNativeRead(c *call, key string, query url.Values) error {
 		defer cancel()
 		defer context.AfterFunc(c.server.stopping, cancel)()
 		c.ctx, request.Wait = ctx, min(time.Duration(seconds)*time.Second, client.MaxWait)
+	}
+	if query.Has("as_of") {
+		key = "" // The reply shows nothing about the current version.
 	}
 	response, err := forwardRead(c, key, request)
 	if err == nil {

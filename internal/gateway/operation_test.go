@@ -79,7 +79,9 @@ func TestCoreAuthorizesEveryOperation(t *testing.T) {
 		"List":          func(o *Operation) error { return dropResult(o.Reader.List(query, nil)) },
 		"ListDelimited": func(o *Operation) error { return dropResults(o.Reader.ListDelimited(query, key, nil)) },
 		"ListValues":    func(o *Operation) error { return dropResults(o.Reader.ListValues(query, nil, nil)) },
-		"GetUsage":      func(o *Operation) error { return dropResults(o.Reader.GetUsage()) },
+		"GetUsage":      func(o *Operation) error { return dropResult(o.Reader.GetUsage()) },
+		"GetPastHead":   func(o *Operation) error { return dropResult(o.Reader.GetPastHead(key, 1)) },
+		"ListVersions":  func(o *Operation) error { return dropResult(o.Reader.ListVersions(key, nil, 1)) },
 		"Locate":        func(o *Operation) error { return dropResults(o.Locate(key, true)) },
 	}
 	writes := map[string]func(*writepath.Writer) error{

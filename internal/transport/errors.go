@@ -18,6 +18,7 @@ var (
 	ErrConflict           = errors.New("conflict")
 	ErrPreconditionFailed = errors.New("precondition failed")
 	ErrCursorExpired      = errors.New("cursor expired")
+	ErrHistoryUnavailable = errors.New("history unavailable")
 	ErrRateLimited        = errors.New("rate limited")
 	ErrUnavailable        = errors.New("unavailable")
 	ErrOutcomeUnknown     = errors.New("outcome unknown")
@@ -76,8 +77,11 @@ func (e *Error) Unwrap() error {
 		}
 		return ErrConflict
 	case http.StatusGone:
-		if e.Code == "cursor_expired" {
+		switch e.Code {
+		case "cursor_expired":
 			return ErrCursorExpired
+		case "history_unavailable":
+			return ErrHistoryUnavailable
 		}
 	case http.StatusPreconditionFailed:
 		return ErrPreconditionFailed

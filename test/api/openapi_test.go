@@ -75,6 +75,7 @@ func (c *specificationChecker) checkAdmin(expected int, method, path, content st
 func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 	c := loadSpecification(t)
 	tenant := decodeJSON[admin.CreateTenantResponse](t, c.checkAdmin(201, "POST", "/tenants", `{"name": "openapi"}`))
+	c.checkAdmin(200, "PATCH", "/tenants/openapi", `{"history": "1h"}`)
 	c.checkKeys(tenant.Token)
 	c.checkAdmin(200, "PATCH", "/tenants/openapi", `{"has_atomic_writes": true}`)
 	for _, status := range []int{200, 412} {
@@ -83,6 +84,8 @@ func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 	}
 	c.check(200, tenant.Token, "POST", "/v1/keys/b?increment=-2&ttl=60", "")
 	c.checkAdmin(200, "PATCH", "/tenants/openapi", `{"has_atomic_writes": false}`)
+	c.check(200, tenant.Token, "GET", "/v1/versions?key=a", "")
+	c.check(410, tenant.Token, "GET", "/v1/keys/a?as_of=1.5", "")
 	c.checkCluster()
 	c.checkTenants()
 	c.checkNodes()

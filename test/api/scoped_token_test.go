@@ -48,6 +48,7 @@ var scopedRequests = []scopedRequest{
 	{"read", "GET", "/v1/key?key=KEY", ""},
 	{"read", "HEAD", "/v1/key?key=KEY", ""},
 	{"read", "GET", "/v1/key?key=KEY&wait=1", ""},
+	{"read", "GET", "/v1/versions?key=KEY", ""},
 	{"write", "PUT", "/v1/keys/KEY", "1"},
 	{"write", "PUT", "/v1/key?key=KEY", "1"},
 	{"write", "PATCH", "/v1/keys/KEY?ttl=600", ""},
@@ -86,6 +87,7 @@ func TestScopeHoldsOnEveryRoute(t *testing.T) {
 		return createScopedToken(t, n.Token, `"prefix": "in/", "operations": ["`+strings.Join(operations, `", "`)+`"]`)
 	}
 	all := []string{"read", "write", "delete", "list"}
+	n.updateTenant(t, 200, `"history": "1h"`)
 	n.putKey(t, "i/key")
 	for _, sample := range scopedRequests {
 		// requireResult sends the sample by itself and, in the native API, on a stream.

@@ -31,7 +31,7 @@ func (n namespace) newClient(t *testing.T, keys ...string) *client.Client {
 	return tenant
 }
 
-func (n namespace) callNative(t *testing.T, expected int, method, target, content string, headers ...string) response {
+func (n namespace) callNative(t testing.TB, expected int, method, target, content string, headers ...string) response {
 	t.Helper()
 	return requireStatus(t, expected, newRequest(t, n.Token, method, "/v1/keys"+target, content, headers...))
 }

@@ -4,8 +4,10 @@ import { MAX_OPERATIONS } from "./frame.js";
 import { computeHash } from "./hash.js";
 import { buildGetHeaders, decodeListedValue, MAX_VALUE_BYTES, parseExpiry, parseHead, readEntry } from "./read.js";
 import { Resumption } from "./resume.js";
+import { revertPrefix } from "./revert.js";
+import type { ListedJson } from "./revert.js";
 import { isAbsence, Transport } from "./transport.js";
-import type { AtomicWrite, CacheOptions, ChangeOptions, ChangePage, ClientOptions, Counter, Entry, GetOptions, Head, IncrementOptions, ListOptions, ListPage, ListedKey, PutOptions, PutResult, RenewOptions, RepetitionOptions, RequestOptions, Scope, ScopedToken, Usage, Value, WriteOptions, WriteResult } from "./types.js";
+import type { AtomicWrite, CacheOptions, ChangeOptions, ChangePage, ClientOptions, Counter, Entry, GetOptions, Head, IncrementOptions, KeyVersion, ListOptions, ListPage, ListedKey, PastOptions, PutOptions, PutResult, RenewOptions, RepetitionOptions, RequestOptions, RevertOptions, RevertResult, Scope, ScopedToken, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
 const MAX_ATOMIC_VALUE_BYTES = 1 << 20;
@@ -16,6 +18,7 @@ const MAX_CHARGE_SECONDS = 10;
 interface UsageJson {
   key_count: number;
   value_bytes: number;
+  history_bytes?: number;
   quota_bytes: number;
   requests_per_second: number;
 }
@@ -30,6 +33,11 @@ interface PutResultJson {
 interface ListPageJson<Metadata> {
   keys: (PutResultJson & { key: string; metadata?: Metadata | null; value?: string })[];
   prefixes?: string[];
+  cursor: string | null;
+}
+
+interface VersionPageJson {
+  versions: { version: string; hash: string | null; size: number; expires_at: number | null; is_deleted: boolean; written_at_ms: number | null }[];
   cursor: string | null;
 }
 
@@ -53,7 +61,7 @@ export class Client {
     const resumption = new Resumption();
     const result = await this.#transport.sendCall<Entry<Metadata> | null | NotModifiedError>({
       method: "GET",
-      target: buildKeyTarget(key, { wait: options.waitSeconds, cache_ttl: options.cacheTtlSeconds }),
+      target: buildKeyTarget(key, { wait: options.waitSeconds, cache_ttl: options.cacheTtlSeconds, as_of: formatAsOf(options.asOf) }),
       waitSeconds: options.waitSeconds,
       headers: buildGetHeaders(options),
       resumption,
@@ -84,10 +92,10 @@ export class Client {
   }
 
   /** Returns everything but the value, or null if the key is absent. */
-  async head<Metadata = unknown>(key: string, options: RequestOptions = {}): Promise<Head<Metadata> | null> {
+  async head<Metadata = unknown>(key: string, options: PastOptions = {}): Promise<Head<Metadata> | null> {
     return this.#transport.sendCall<Head<Metadata> | null>({
       method: "HEAD",
-      target: buildKeyTarget(key),
+      target: buildKeyTarget(key, { as_of: formatAsOf(options.asOf) }),
       signal: options.signal,
       handleAbsent: () => null,
       readResponse: async (response) => parseHead(key, response.headers),
@@ -105,8 +113,8 @@ export class Client {
   }
 
   /** Copies the value, and the content type and metadata unless options set them. Returns null if sourceKey is absent. */
-  async copy(sourceKey: string, key: string, options: PutOptions = {}): Promise<WriteResult | null> {
-    return this.#writeWithoutValue("POST", key, { from_key: sourceKey }, options);
+  async copy(sourceKey: string, key: string, options: PutOptions & PastOptions = {}): Promise<WriteResult | null> {
+    return this.#writeWithoutValue("POST", key, { from_key: sourceKey, as_of: formatAsOf(options.asOf) }, options);
   }
 
   /** Puts a value that one of the tenant's keys has, without an upload. Returns null if the value must be uploaded. */
@@ -209,7 +217,7 @@ export class Client {
   /** Returns one page of a scan. */
   async listPage<Metadata = unknown>(options: ListOptions = {}): Promise<ListPage<Metadata>> {
     const { prefix, delimiter, cursor, pageSize, startAfter, start, end, reverse, values, signal } = options;
-    const query = buildQuery({ prefix, delimiter, cursor, limit: pageSize, start_after: cursor ? undefined : startAfter, start, end, reverse: reverse ? "true" : undefined, values: values ? "true" : undefined });
+    const query = buildQuery({ prefix, delimiter, cursor, limit: pageSize, start_after: cursor ? undefined : startAfter, start, end, reverse: reverse ? "true" : undefined, values: values ? "true" : undefined, as_of: formatAsOf(options.asOf) });
     const readResponse = async (response: Response) => {
       const page = (await response.json()) as ListPageJson<Metadata>;
       const keys: ListedKey<Metadata>[] = [];
@@ -220,6 +228,40 @@ export class Client {
       return { keys, ...(page.prefixes && { prefixes: page.prefixes }), cursor: page.cursor ?? null };
     };
     return this.#transport.sendCall({ method: "GET", target: `/v1/keys?${query}`, signal, readResponse });
+  }
+
+  /** Yields the history of the key, newest first. */
+  async *listVersions(key: string, options: RequestOptions = {}): AsyncGenerator<KeyVersion, void> {
+    for await (const page of this.#getPages<VersionPageJson>("/v1/versions", { key }, options)) {
+      for (const { version, hash, size, expires_at, is_deleted, written_at_ms } of page.versions) {
+        yield { version, hash, size, expiresAt: parseExpiry(expires_at), isDeleted: is_deleted, writtenAt: written_at_ms === null ? null : new Date(written_at_ms) };
+      }
+    }
+  }
+
+  /**
+   * Makes the keys with the prefix what they were at asOf, by conditional writes that keep absolute expiries. It changes
+   * nothing unless the history covers all of them. It is not atomic: after an error or a conflict, repeat it.
+   */
+  async revert(prefix: string, asOf: Date, options: RevertOptions = {}): Promise<RevertResult> {
+    if (typeof prefix !== "string" || !(asOf instanceof Date)) {
+      throw new TypeError(`prefix is ${JSON.stringify(prefix)} and asOf is ${asOf}; expected a string and a Date`);
+    }
+    return revertPrefix(this, (time) => this.#listJson({ prefix, as_of: formatAsOf(time) }, options), asOf, options);
+  }
+
+  async *#listJson(parameters: QueryParameters, options: RequestOptions): AsyncGenerator<ListedJson, undefined> {
+    for await (const page of this.#getPages<ListPageJson<unknown>>("/v1/keys", parameters, options)) {
+      yield* page.keys;
+    }
+  }
+
+  async *#getPages<Page extends { cursor: string | null }>(path: string, parameters: QueryParameters, { signal }: RequestOptions): AsyncGenerator<Page, void> {
+    for (let cursor: string | null = ""; cursor !== null; ) {
+      const page: Page = await this.#transport.sendCall({ method: "GET", target: `${path}?${buildQuery({ ...parameters, cursor })}`, signal, readResponse: (response) => response.json() as Promise<Page> });
+      yield page;
+      cursor = page.cursor;
+    }
   }
 
   /** Returns the next changes. An ApiError with the code cursor_expired asks for a new cursor, and then a list. */
@@ -259,7 +301,7 @@ export class Client {
   async getUsage(options: RequestOptions = {}): Promise<Usage> {
     const readResponse = async (response: Response) => {
       const usage = (await response.json()) as UsageJson;
-      return { keyCount: usage.key_count, valueBytes: usage.value_bytes, quotaBytes: usage.quota_bytes, requestsPerSecond: usage.requests_per_second };
+      return { keyCount: usage.key_count, valueBytes: usage.value_bytes, historyBytes: usage.history_bytes ?? 0, quotaBytes: usage.quota_bytes, requestsPerSecond: usage.requests_per_second };
     };
     return this.#transport.sendCall({ method: "GET", target: "/v1/usage", signal: options.signal, readResponse });
   }
@@ -292,6 +334,10 @@ function checkUnicode(name: string, text: string): void {
   if (/\p{Surrogate}/u.test(text)) {
     throw new TypeError(`${name} is ${JSON.stringify(text)}; an unpaired surrogate has no UTF-8 form`);
   }
+}
+
+function formatAsOf(asOf: Date | undefined): string | undefined {
+  return asOf === undefined ? undefined : (Math.max(asOf.getTime(), 0) / 1000).toFixed(3);
 }
 
 function buildExpiryParameters({ ttlSeconds, expiresAt }: PutOptions): QueryParameters {

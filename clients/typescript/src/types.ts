@@ -27,7 +27,12 @@ export interface RequestOptions {
   signal?: AbortSignal;
 }
 
-export interface CacheOptions extends RequestOptions {
+export interface PastOptions extends RequestOptions {
+  /** Reads the keys of that time from the tenant's history. Outside of it, an ApiError has the code history_unavailable. */
+  asOf?: Date;
+}
+
+export interface CacheOptions extends PastOptions {
   /** Lets an edge process answer with a value that was current this many whole seconds ago. A gateway returns the latest. */
   cacheTtlSeconds?: number;
 }
@@ -66,7 +71,7 @@ export interface PutOptions extends WriteOptions {
   expiresAt?: Date;
 }
 
-export interface ListOptions extends RequestOptions {
+export interface ListOptions extends PastOptions {
   prefix?: string;
   /** Omits the keys that contain this after the prefix. listPage returns their common prefixes instead. */
   delimiter?: string;
@@ -182,6 +187,7 @@ export interface ScopedToken {
 export interface Usage {
   keyCount: number;
   valueBytes: number;
+  historyBytes: number;
   quotaBytes: number;
   requestsPerSecond: number;
 }
@@ -209,4 +215,27 @@ export interface ChangePage {
   /** Follows these changes. It lasts at least 60 s, unless its keys move. */
   cursor: string;
   hasMore: boolean;
+}
+
+export interface KeyVersion extends Omit<PutResult, "hash"> {
+  /** A delete, or the removal of an expired key. Its hash is null. */
+  isDeleted: boolean;
+  hash: string | null;
+  /** Null for the version that the key had when its history began. */
+  writtenAt: Date | null;
+}
+
+/** A conflict leaves a key that another writer has changed during the revert. */
+export type RevertAction = "restore" | "delete" | "conflict";
+
+export interface RevertOptions extends RequestOptions {
+  /** Only reports the actions. */
+  dryRun?: boolean;
+  onAction?: (key: string, action: RevertAction) => void;
+}
+
+export interface RevertResult {
+  restoredCount: number;
+  deletedCount: number;
+  conflictCount: number;
 }

@@ -198,7 +198,7 @@ test("usage counts the stored keys", { timeout: 60_000 }, async (context) => {
   while ((await client.getUsage()).keyCount === 0) {
     await sleepFor(100, undefined, { signal: context.signal });
   }
-  assert.deepEqual(await client.getUsage(), { keyCount: 1, valueBytes: 5, quotaBytes: 0, requestsPerSecond: 0 });
+  assert.deepEqual(await client.getUsage(), { keyCount: 1, valueBytes: 5, historyBytes: 0, quotaBytes: 0, requestsPerSecond: 0 });
 });
 
 test("conditions are enforced", async () => {

@@ -28,53 +28,62 @@ const (
 
 // WriteList writes up to limit entries as they arrive, so that its memory use is constant. A limit of 0 means all.
 func WriteList(output io.Writer, entries iter.Seq2[client.Entry, error], format ListFormat, limit uint64) error {
+	if format == ListJSON {
+		return writeJSONArray(output, "keys", entries, limit)
+	}
 	const rowFormat = "%10v  %12v  %-20s  %s\n"
-	buffered := bufio.NewWriterSize(output, 64<<10)
 	header := map[ListFormat]string{
-		ListTable: fmt.Sprintf(rowFormat, "SIZE", "VERSION", "EXPIRES", "KEY"), ListJSON: `{"keys": [`,
+		ListTable:           fmt.Sprintf(rowFormat, "SIZE", "VERSION", "EXPIRES", "KEY"),
 		ListTableWithValues: fmt.Sprintf(rowFormat, "SIZE", "VERSION", "EXPIRES", "KEY  VALUE"),
 	}[format]
-	var entryCount uint64
-	for entry, err := range entries {
+	return writeRows(output, header, entries, limit, func(output io.Writer, entry client.Entry) error {
+		text := Quote(entry.Key)
+		if format == ListKeysOnly {
+			_, err := fmt.Fprintln(output, text)
+			return err
+		}
+		if entry.Value != nil {
+			text += "  " + strconv.Quote(string(entry.Value))
+		}
+		_, err := fmt.Fprintf(output, rowFormat, entry.Size, entry.Version, formatTime(entry.GetExpiryTime()), text)
+		return err
+	})
+}
+
+// writeRows writes nothing if rows starts with an error.
+func writeRows[Row any](output io.Writer, header string, rows iter.Seq2[Row, error], limit uint64, writeRow func(io.Writer, Row) error) error {
+	buffered := bufio.NewWriterSize(output, 64<<10)
+	var rowCount uint64
+	for row, err := range rows {
 		if err != nil {
 			return errors.Join(err, buffered.Flush())
 		}
-		switch format {
-		case ListTable, ListTableWithValues:
-			text := Quote(entry.Key)
-			if entry.Value != nil {
-				text += "  " + strconv.Quote(string(entry.Value))
-			}
-			_, err = fmt.Fprintf(buffered, "%s"+rowFormat, header, entry.Size, entry.Version, formatTime(entry.GetExpiryTime()), text)
-		case ListKeysOnly:
-			_, err = fmt.Fprintln(buffered, Quote(entry.Key))
-		case ListJSON:
-			err = writeJSONElement(buffered, header, entryCount == 0, entry)
-		}
-		header, entryCount = "", entryCount+1
-		if err != nil {
+		fmt.Fprint(buffered, header)
+		if err := writeRow(buffered, row); err != nil {
 			return err
 		}
-		if entryCount == limit {
+		if header, rowCount = "", rowCount+1; rowCount == limit {
 			break
 		}
 	}
 	fmt.Fprint(buffered, header)
-	if format == ListJSON {
-		fmt.Fprint(buffered, "\n]}\n")
-	}
 	return buffered.Flush()
 }
 
-func writeJSONElement(output io.Writer, header string, isFirst bool, entry client.Entry) error {
-	encoded, err := EncodeJSON(entry, "")
-	if err != nil {
+// writeJSONArray writes an object whose only member is name.
+func writeJSONArray[Element any](output io.Writer, name string, elements iter.Seq2[Element, error], limit uint64) error {
+	separator := ""
+	err := writeRows(output, `{"`+name+`": [`, elements, limit, func(output io.Writer, element Element) error {
+		encoded, err := EncodeJSON(element, "")
+		if err == nil {
+			_, err = fmt.Fprintf(output, "%s\n  %s", separator, bytes.TrimSpace(encoded))
+		}
+		separator = ","
 		return err
+	})
+	if err == nil {
+		_, err = fmt.Fprint(output, "\n]}\n")
 	}
-	if !isFirst {
-		header = ","
-	}
-	_, err = fmt.Fprintf(output, "%s\n  %s", header, bytes.TrimSpace(encoded))
 	return err
 }
 
@@ -99,6 +108,9 @@ func AddEntry(table *Table, entry *client.Entry) {
 func AddUsage(table *Table, usage *client.Usage) {
 	table.AddRow("keys", usage.KeyCount)
 	table.AddRow("size", humanize.IBytes(usage.ValueBytes))
+	if usage.HistoryBytes > 0 {
+		table.AddRow("history", humanize.IBytes(usage.HistoryBytes))
+	}
 	table.AddRow("quota", formatQuota(usage.QuotaBytes))
 	table.AddRow("rate limit", formatRateLimit(usage.RequestsPerSecond))
 }

@@ -100,7 +100,11 @@ func parseCopySource(query url.Values) (source writepath.CopySource, err error) 
 	}
 	if query.Has("from_key") {
 		source.Key = []byte(query.Get("from_key"))
-		return source, limits.ValidateKey(source.Key)
+		source.AsOfMs, err = httpio.ParseAsOf(query)
+		return source, cmp.Or(limits.ValidateKey(source.Key), err)
+	}
+	if query.Has("as_of") {
+		return source, apierror.Invalidf("query_invalid", "as_of selects a version of from_key, and does not apply to from_hash")
 	}
 	if source.Hash, err = body.ParseHash(query.Get("from_hash")); err != nil {
 		return source, apierror.Invalidf("from_hash_invalid", "from_hash is %.100q; expected 64 hexadecimal digits", query.Get("from_hash"))

@@ -23,7 +23,7 @@ import (
 	"github.com/corvane/certkv/internal/gateway/readpath"
 )
 
-// startGet suspends the exchange, unless it returns an error or a wait needs no suspension.
+// startGet suspends the exchange, unless it returns an error or the get keeps its task.
 func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte, query url.Values) (err error) {
 	request := readpath.GetRequest{Key: key, OmitsValue: exchange.IsHead()}
 	get := httpio.Get{Respond: respondToGet, IsDeadlineRequested: tenant.isDeadlineRequested, ConfirmationEnd: tenant.confirmationEnd}
@@ -49,13 +49,20 @@ func startGet(exchange *httpserver.Exchange, tenant *tenantRequest, key []byte, 
 			return err
 		}
 	}
-	if query.Has("wait") {
-		if err := tenant.operation.FinishAdmission(); err != nil {
-			return err
-		}
-		return tenant.waitForKey(exchange, query, request, get)
+	if !query.Has("wait") && !query.Has("as_of") {
+		return httpio.SuspendGet(exchange, &request, &get)
 	}
-	return httpio.SuspendGet(exchange, &request, &get)
+	request.AsOfMs, err = httpio.ParseAsOf(query)
+	switch err = cmp.Or(tenant.operation.FinishAdmission(), err); {
+	case err != nil:
+		return err
+	case request.AsOfMs == 0:
+		return tenant.waitForKey(exchange, query, request, get)
+	case query.Has("wait"):
+		return apierror.Invalidf("query_invalid", "the request has as_of and wait, but the past does not change; expected only one of them")
+	}
+	get.Operation = tenant.operation
+	return setGetResponse(exchange, &get, tenant.operation.Reader.GetAndWait(request))
 }
 
 func respondToGet(exchange *httpserver.Exchange, get *httpio.Get, result readpath.GetResult) {

@@ -15,8 +15,8 @@ import (
 
 // checkIncrementInput refuses what only a copy, which shares the method, applies.
 func checkIncrementInput(exchange *httpserver.Exchange, query url.Values) error {
-	if query.Has("from_key") || query.Has("from_hash") || query.Has("expires_at") {
-		return apierror.Invalidf("query_invalid", "an increment takes none of from_key, from_hash and expires_at")
+	if query.Has("from_key") || query.Has("from_hash") || query.Has("as_of") || query.Has("expires_at") {
+		return apierror.Invalidf("query_invalid", "an increment takes none of from_key, from_hash, as_of and expires_at")
 	}
 	return cmp.Or(httpio.RefuseHeader(exchange, "If-Match"), httpio.RefuseHeader(exchange, "If-None-Match"), httpio.RefuseHeader(exchange, "X-Metadata"))
 }

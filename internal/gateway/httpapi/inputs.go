@@ -21,7 +21,7 @@ var (
 	keyQueryRoute = buildKeyRoute("key")
 	listRoute     = httpio.Route{
 		{
-			Method: http.MethodGet, Parameters: []string{"prefix", "start_after", "start", "end", "limit", "cursor", "delimiter", "reverse", "values"},
+			Method: http.MethodGet, Parameters: []string{"prefix", "start_after", "start", "end", "limit", "cursor", "delimiter", "reverse", "values", "as_of"},
 			Choices: map[string][]string{"reverse": httpio.Booleans, "values": httpio.Booleans},
 		},
 		// The versions in the body give the effect of an idempotency key and a deadline.
@@ -50,12 +50,12 @@ var (
 func buildKeyRoute(keyParameters ...string) httpio.Route {
 	withExpiry := slices.Concat(keyParameters, []string{"ttl", "expires_at"})
 	// Only an edge process has a use for cache_ttl. A gateway's answer is within any bound.
-	withWait := slices.Concat(keyParameters, []string{"wait", "cache_ttl"})
+	withWait := slices.Concat(keyParameters, []string{"wait", "cache_ttl", "as_of"})
 	return httpio.Route{
 		{Method: http.MethodGet, Parameters: withWait, Headers: conditionHeaders},
 		{Method: http.MethodHead, Parameters: withWait, Headers: conditionHeaders},
 		{Method: http.MethodPut, Parameters: withExpiry, Headers: putHeaders, HasBody: true},
-		{Method: http.MethodPost, Parameters: slices.Concat(withExpiry, []string{"from_key", "from_hash", "increment"}), Headers: copyHeaders},
+		{Method: http.MethodPost, Parameters: slices.Concat(withExpiry, []string{"from_key", "from_hash", "as_of", "increment"}), Headers: copyHeaders},
 		{Method: http.MethodPatch, Parameters: withExpiry, Headers: optionHeaders},
 		{Method: http.MethodDelete, Parameters: keyParameters, Headers: optionHeaders},
 	}.AcceptScopedTokens()
@@ -75,6 +75,8 @@ func getTenantRoute(path []byte) httpio.Route {
 		return tokensRoute
 	case atomicjson.Path:
 		return atomicRoute
+	case versionsPath:
+		return versionsRoute
 	case usagePath:
 		return plainGetRoute
 	case keyQueryPath:

@@ -21,6 +21,9 @@ func serveList(exchange *httpserver.Exchange, operation *gateway.Operation, quer
 	if err != nil {
 		return err
 	}
+	if listQuery.AsOfMs, err = httpio.ParseAsOf(query); err != nil {
+		return err
+	}
 	listQuery.Start, listQuery.End, listQuery.IsReverse = []byte(query.Get("start")), []byte(query.Get("end")), query.Get("reverse") == "true"
 	reader, delimiter, page := &operation.Reader, []byte(query.Get("delimiter")), []byte(`{"keys":[`)
 	var prefixes []string
@@ -37,13 +40,8 @@ func serveList(exchange *httpserver.Exchange, operation *gateway.Operation, quer
 	if len(delimiter) > 0 {
 		page = appendJSONStrings(append(page, `],"prefixes":[`...), prefixes)
 	}
-	if cursor == "" {
-		page = append(page, `],"cursor":null}`...)
-	} else {
-		page = append(page, `],"cursor":"`+cursor+`"}`...)
-	}
 	exchange.SetContentType(httpio.JSONContentType)
-	exchange.SetBody(page)
+	exchange.SetBody(appendCursor(append(page, ']'), cursor))
 	return err
 }
 

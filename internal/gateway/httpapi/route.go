@@ -48,7 +48,7 @@ func (s *server) route(exchange *httpserver.Exchange, operation *gateway.Operati
 		return nil
 	}
 	switch string(path) {
-	case listPath, keyQueryPath, usagePath, changesPath, tokensPath, atomicjson.Path:
+	case listPath, keyQueryPath, usagePath, changesPath, versionsPath, tokensPath, atomicjson.Path:
 		serveTenant(exchange, operation, path)
 		return nil
 	case batch.Path:

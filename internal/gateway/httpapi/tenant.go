@@ -48,7 +48,7 @@ type tenantRequest struct {
 // serveTenant writes its own errors, so that it can record the status.
 func serveTenant(exchange *httpserver.Exchange, operation *gateway.Operation, path []byte) {
 	request := tenantRequest{operation: operation, kind: inflight.KindWrite}
-	if (string(path) == listPath || string(path) == changesPath) && exchange.IsGet() {
+	if (string(path) == listPath || string(path) == changesPath || string(path) == versionsPath) && exchange.IsGet() {
 		request.kind = inflight.KindList
 	} else if exchange.IsGet() || exchange.IsHead() {
 		request.kind = inflight.KindRead
@@ -107,6 +107,8 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 		return serveCreateToken(exchange, operation)
 	case atomicjson.Path:
 		return serveAtomicWrite(exchange, operation)
+	case versionsPath:
+		return serveVersions(exchange, operation, query)
 	case usagePath:
 		return serveUsage(exchange, operation, grant.Tenant)
 	}
@@ -147,14 +149,18 @@ func parseKey(path []byte, query url.Values) ([]byte, error) {
 }
 
 func serveUsage(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
-	keyCount, valueBytes, err := operation.Reader.GetUsage()
+	usage, err := operation.Reader.GetUsage()
 	if err != nil {
 		return err
 	}
 	if err := operation.CheckRevocation(httpio.GetBearerToken(exchange)); err != nil {
 		return err
 	}
-	return httpio.WriteJSON(exchange, http.StatusOK, map[string]uint64{
-		"key_count": keyCount, "value_bytes": valueBytes, "quota_bytes": tenant.QuotaBytes, "requests_per_second": uint64(tenant.RequestsPerSecond),
-	})
+	content := map[string]uint64{
+		"key_count": usage.KeyCount, "value_bytes": usage.ValueBytes, "quota_bytes": tenant.QuotaBytes, "requests_per_second": uint64(tenant.RequestsPerSecond),
+	}
+	if usage.HistoryBytes > 0 {
+		content["history_bytes"] = usage.HistoryBytes
+	}
+	return httpio.WriteJSON(exchange, http.StatusOK, content)
 }

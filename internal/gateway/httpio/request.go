@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
+	"github.com/corvane/certkv/internal/encoding/attribute"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/gateway/limits"
@@ -63,6 +64,18 @@ func ParseListQuery(query url.Values) (readpath.ListQuery, error) {
 	return readpath.ListQuery{
 		Prefix: []byte(query.Get("prefix")), StartAfter: []byte(query.Get("start_after")), Cursor: []byte(query.Get("cursor")), Limit: int(limit),
 	}, err
+}
+
+// ParseAsOf returns the parameter as_of in Unix milliseconds, or 0 if it is absent.
+func ParseAsOf(query url.Values) (asOfMs int64, err error) {
+	if !query.Has("as_of") {
+		return 0, nil
+	}
+	asOfMs, ok := attribute.ParseUnixMs(query.Get("as_of"))
+	if !ok {
+		return 0, apierror.Invalidf("as_of_invalid", "as_of is %.100q; expected Unix seconds, such as 1800000000 or 1800000000.25", query.Get("as_of"))
+	}
+	return max(asOfMs, 1), nil
 }
 
 // ParseCacheTTL takes the text of cache_ttl, which may be empty.

@@ -35,26 +35,33 @@ func (c *Client) WaitForGroup(task *eventloop.Task, groupID uint32, deadline tim
 	return err
 }
 
-// ListKeys returns a linearizable response of the group's leader. As with lookups, the leader reads while a round confirms
-// its term. The request names the last known term, and is repeated if the round confirms another.
+// ListKeys returns a linearizable response of the group's leader.
 func (c *Client) ListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {
-	group := c.rounds.getGroup(request.GroupId)
+	return readInConfirmedTerm(c, task, request.GroupId, deadline, func(term uint64) (*wire.ListKeysResponse, error) {
+		request.ConfirmedTerm = term
+		return c.callListKeys(task, request, deadline)
+	})
+}
+
+// readInConfirmedTerm lets the leader read while a round confirms its term, as with lookups. read gets the last known term,
+// and is repeated if the round confirms another.
+func readInConfirmedTerm[R any](c *Client, task *eventloop.Task, groupID uint32, deadline time.Time, read func(term uint64) (*R, error)) (*R, error) {
+	group := c.rounds.getGroup(groupID)
 	group.unansweredSince.CompareAndSwap(0, eventloop.GetInstant())
-	confirmation := c.startConfirmation(request.GroupId, deadline)
-	request.ConfirmedTerm = group.term.Load()
-	response, err := c.callListKeys(task, request, deadline)
-	if err != nil || request.ConfirmedTerm == 0 { // Without a term, the leader has used a read barrier.
+	confirmation := c.startConfirmation(groupID, deadline)
+	term := group.term.Load()
+	response, err := read(term)
+	if err != nil || term == 0 { // Without a term, the leader has used a read barrier.
 		return response, err
 	}
 	confirmation.finished.Wait(task)
 	switch {
 	case confirmation.err != nil:
 		return nil, confirmation.err
-	case confirmation.term == request.ConfirmedTerm:
+	case confirmation.term == term:
 		return response, nil
 	}
-	request.ConfirmedTerm = confirmation.term
-	return c.callListKeys(task, request, deadline)
+	return read(confirmation.term)
 }
 
 func (c *Client) callListKeys(task *eventloop.Task, request *wire.ListKeysRequest, deadline time.Time) (*wire.ListKeysResponse, error) {

@@ -35,12 +35,7 @@ func (r *Reader) FinishGet() GetResult {
 	var failedVersion uint64
 	var bodyErr error
 	for rounds := r.request.StartAttempts(fetchRounds); rounds.Next(); {
-		if rounds.IsRetry() {
-			// The body may have moved, or it was collected after an overwrite, which the leader may not have applied yet.
-			r.lookup.NeedsBarrier = true
-			r.runLookup()
-		}
-		head, err := r.finishLookup(&r.head)
+		head, err := r.findHead(rounds.IsRetry())
 		if err != nil {
 			return GetResult{Err: err}
 		}
@@ -61,10 +56,22 @@ func (r *Reader) FinishGet() GetResult {
 	return GetResult{Err: bodyErr}
 }
 
+func (r *Reader) findHead(isRetry bool) (*wire.Head, error) {
+	if r.get.AsOfMs != 0 {
+		return r.readPastHead(r.get.AsOfMs)
+	}
+	if isRetry {
+		// The body may have moved, or it was collected after an overwrite, which the leader may not have applied yet.
+		r.lookup.NeedsBarrier = true
+		r.runLookup()
+	}
+	return r.finishLookup(&r.head)
+}
+
 // readValue takes the tenant's share and the memory for the value of a get, and reads it.
 func (r *Reader) readValue(head *wire.Head, selected body.Range) (Value, error) {
 	size := int(head.Size)
-	if size > bodycache.MaxSmallSize {
+	if size > bodycache.MaxSmallSize && r.get.AsOfMs == 0 {
 		r.service.cache.RecordCurrentBody(r.lookup.IndexKey, r.getCacheHash(head), size)
 	}
 	r.ReleaseBodies()
@@ -94,8 +101,10 @@ func (r *Reader) GetAndWait(get GetRequest) GetResult {
 	if err := r.PrepareGet(&get); err != nil {
 		return GetResult{Err: err}
 	}
-	var answered eventloop.Event
-	r.StartLookup(eventloop.WorkFunc(func(*eventloop.Task) { answered.Set() }))
-	answered.Wait(r.request.Task)
+	if get.AsOfMs == 0 {
+		var answered eventloop.Event
+		r.StartLookup(eventloop.WorkFunc(func(*eventloop.Task) { answered.Set() }))
+		answered.Wait(r.request.Task)
+	}
 	return r.FinishGet()
 }

@@ -39,6 +39,8 @@ func (r *Reader) prepareList(query *ListQuery) (listSpan, error) {
 	span, err := query.findSpan(r.request.Tenant.ID)
 	if err = cmp.Or(r.request.AuthorizePrefix(inflight.ActionList, query.findCommonPrefix()), err); err == nil && query.IsReverse {
 		err = r.checkFeatureLevel3("lists in reverse")
+	} else if err == nil && query.AsOfMs != 0 {
+		err = r.checkFeatureLevel3("reads of the past")
 	}
 	return span, err
 }
@@ -137,6 +139,12 @@ func (r *Reader) fetchEntries(span *listSpan, limit int, asOfMs int64, pageBytes
 		lease.Release()
 		if err := request.EndIndexCall(); err != nil {
 			return nil, err
+		}
+		if historyRefusal := response.GetHistoryRefusal(); historyRefusal != nil {
+			r.releaseEmptyPage()
+			if err, refusal = r.handleRefusal(historyRefusal, asOfMs); refusal != nil {
+				return nil, refusal
+			}
 		}
 		// The group's own span decides where to continue, because the map may be out of date.
 		if err == nil && span.advanceTo(response.NextStart) {

@@ -10,18 +10,18 @@ import (
 	"github.com/corvane/certkv/internal/gateway/inflight"
 )
 
-// GetUsage returns the number of the tenant's keys and the sum of their values' sizes.
-func (r *Reader) GetUsage() (keyCount, valueBytes uint64, err error) {
+// GetUsage returns what the tenant stores.
+func (r *Reader) GetUsage() (broadcast.Usage, error) {
 	if err := r.request.AuthorizeTenant(inflight.ActionList); err != nil {
-		return 0, 0, err
+		return broadcast.Usage{}, err
 	}
 	r.request.Task.Detach()
 	defer r.request.EndStage(inflight.StageIndex)
 	usage := r.service.MeasureUsage(r.request.Tenant.ID, time.Until(r.request.Deadline))
 	if !usage.IsComplete {
-		return 0, 0, NewUnreportedUsageError(r.request.Tenant)
+		return broadcast.Usage{}, NewUnreportedUsageError(r.request.Tenant)
 	}
-	return usage.KeyCount, usage.ValueBytes, nil
+	return usage, nil
 }
 
 // MeasureUsage asks each of the tenant's index groups. It blocks.

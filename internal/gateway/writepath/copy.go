@@ -3,6 +3,7 @@ package writepath
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -22,8 +23,18 @@ import (
 type CopySource struct {
 	Key  []byte
 	Hash body.Hash
+	// AsOfMs, unless 0, selects the version of Key that was live at that group time.
+	AsOfMs int64
 	// IgnoresRequestType keeps the request's content type only in the fingerprint, which every release derives alike.
 	IgnoresRequestType bool
+}
+
+// computeDigest puts the time in place of the hash, which a source key lacks.
+func (s CopySource) computeDigest() []byte {
+	if s.AsOfMs != 0 {
+		binary.BigEndian.PutUint64(s.Hash[:], uint64(s.AsOfMs))
+	}
+	return writeid.HashCopySource(s.Hash, s.Key)
 }
 
 // Copy puts a value that the tenant stores, usually without moving its bytes. It gets new receipts, because the nodes
@@ -39,7 +50,7 @@ func (w *Writer) Copy(key []byte, source CopySource, attributes Attributes, opti
 	if source.Key != nil {
 		pending.sourceAbsence = apierror.ErrNotFound
 	}
-	attributes.fillPut(pending.mutation.GetPut(), writeid.HashCopySource(source.Hash, source.Key), 0)
+	attributes.fillPut(pending.mutation.GetPut(), source.computeDigest(), 0)
 	if err := w.prepareWrite(pending, inflight.ActionWrite, key, &attributes, options); err != nil {
 		return nil, err
 	}
@@ -83,7 +94,9 @@ func (w *Writer) authorizeSource(source CopySource) error {
 }
 
 func (w *Writer) findSource(source CopySource) (*wire.Head, error) {
-	if source.Key != nil {
+	if source.AsOfMs != 0 {
+		return w.reader.GetPastHead(source.Key, source.AsOfMs)
+	} else if source.Key != nil {
 		return w.reader.GetHead(source.Key)
 	}
 	return w.reader.FindHash(source.Hash)
@@ -97,7 +110,7 @@ func (w *Writer) prepareCopy(pending *pendingWrite, key []byte, source CopySourc
 	upload, put := &Upload{Hash: body.Hash(head.Hash), Size: int(head.Size)}, pending.mutation.GetPut()
 	pending.certification = storageclient.Certification{Upload: upload, IsReverificationOnly: true, Placement: body.Placement(head.Placement)}
 	put.Body.Hash, put.Body.Size = upload.Hash[:], head.Size
-	if bytes.Equal(source.Key, key) { // It would otherwise undo a write that commits after findSource.
+	if bytes.Equal(source.Key, key) && source.AsOfMs == 0 { // It would otherwise undo a write that commits after findSource.
 		pending.mutation.Condition = restrictToVersion(pending.mutation.Condition, head.Version)
 	}
 	if source.IgnoresRequestType {
