@@ -281,6 +281,11 @@ func (s observedStore) List(prefix body.Prefix) []body.StorageID {
 	return ids
 }
 
+func (s observedStore) VisitCopies(prefix body.Prefix, visit func([]segment.Copy)) {
+	s.Store.VisitCopies(prefix, visit)
+	s.process.waitForDisk()
+}
+
 func (s observedStore) Delete(ids []body.StorageID) (deletedCount int, err error) {
 	for _, id := range ids {
 		s.process.observeDeletion(s.process.node, id)

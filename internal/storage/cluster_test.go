@@ -77,16 +77,17 @@ type testGroup struct {
 
 type testNode struct {
 	*Service
-	cluster      *testCluster
-	id           uint32
-	maps         *clustermap.Holder
-	store        *memoryStore
-	history      memoryHistory
-	isLagging    bool // it receives no map
-	isPaused     bool // fetches from it time out
-	fetchCount   int
-	matchedBytes int // of its answers to MatchFingerprints
-	onFetch      func(attachment []byte)
+	cluster        *testCluster
+	id             uint32
+	maps           *clustermap.Holder
+	store          *memoryStore
+	history        memoryHistory
+	isLagging      bool // it receives no map
+	isPaused       bool // fetches from it time out
+	fetchCount     int
+	matchedBytes   int // of its answers to MatchFingerprints
+	busyMatchCount int // the number of MatchFingerprints calls to refuse
+	onFetch        func(attachment []byte)
 
 	damagedRootNodeID uint32 // its root replica has the node's map, whatever that is
 }
@@ -225,6 +226,10 @@ func (c *testCluster) MatchFingerprints(_ context.Context, nodeID uint32, reques
 	if source.isPaused {
 		c.now = c.now.Add(timeout)
 		return nil, errUnreachable
+	}
+	if source.busyMatchCount > 0 {
+		source.busyMatchCount--
+		return nil, rpc.Errorf(rpc.CodeBusy, "busy")
 	}
 	response, err := source.Reconciler.MatchFingerprints(request)
 	source.matchedBytes += len(response.GetReferences())
@@ -498,6 +503,12 @@ func (m *memoryStore) List(prefix body.Prefix) []body.StorageID {
 	m.runStep("before list")
 	ids := slices.SortedFunc(maps.Keys(m.bodies), func(a, b body.StorageID) int { return bytes.Compare(a[:], b[:]) })
 	return slices.DeleteFunc(ids, func(id body.StorageID) bool { return !prefix.Contains(id) })
+}
+
+func (m *memoryStore) VisitCopies(prefix body.Prefix, visit func([]segment.Copy)) {
+	for _, id := range slices.Backward(m.List(prefix)) {
+		visit([]segment.Copy{{StorageID: id, Size: uint32(len(m.bodies[id]))}})
+	}
 }
 
 func (*memoryStore) ReceiveBody(source io.Reader, size int, expected body.StorageID) (segment.Body, error) {

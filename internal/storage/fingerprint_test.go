@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/storage/segment"
 )
@@ -83,6 +84,30 @@ func TestMembersWithEqualFingerprintsExchangeOnlyADigest(t *testing.T) {
 	c.storeCopies(newBody(100, 10), c.current.Epoch, 2)
 	require.True(t, isDone(c.nodes[1].reconcileOne()))
 	require.Zero(t, c.nodes[2].matchedBytes+c.nodes[3].matchedBytes)
+}
+
+func TestNodeMatchesOneLargeRequestAtATimeAndPassesWaitForIt(t *testing.T) {
+	c, value := newTestCluster(t, 3), newBody(1, 10)
+	c.putKey("a", value, 2)
+	c.fence()
+	source := c.nodes[2]
+	large := &wire.MatchFingerprintsRequest{Prefix: body.Prefix{}.Encode(), Fingerprints: make([]byte, 200_000*body.FingerprintSize)}
+	var refusal error
+	source.store.runAtNextStep("before list", func() { _, refusal = source.Reconciler.MatchFingerprints(large) })
+	_, err := source.Reconciler.MatchFingerprints(large)
+	require.NoError(t, err)
+	require.Equal(t, rpc.CodeBusy, rpc.Classify(refusal).Code)
+
+	source.busyMatchCount = 8
+	require.True(t, isDone(c.nodes[1].reconcileOne()))
+	require.True(t, c.nodes[1].store.Has(value.StorageID))
+}
+
+func TestUnsortedFingerprintsAreInvalid(t *testing.T) {
+	first, second := body.Fingerprint{2}, body.Fingerprint{1}
+	request := &wire.MatchFingerprintsRequest{Prefix: body.Prefix{}.Encode(), Fingerprints: append(first[:], second[:]...)}
+	_, err := newTestCluster(t, 3).nodes[1].Reconciler.MatchFingerprints(request)
+	require.Equal(t, rpc.CodeInvalid, rpc.Classify(err).Code)
 }
 
 func TestFingerprintsOfEachGroupAreMatchedWithItsKey(t *testing.T) {

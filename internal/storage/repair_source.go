@@ -22,6 +22,8 @@ const (
 	// repairReadCostBytes is charged for each disk operation of a repair. Small bodies would otherwise take all of a disk's
 	// operations, even at the minimum rate.
 	repairReadCostBytes = 16 << 10
+	// positionBatchLength lookups are one slice of throttled work.
+	positionBatchLength = 4096
 )
 
 // sourceLimiter admits the fetches of other nodes' repairs. It charges for their disk operations in advance, at the number
@@ -90,9 +92,11 @@ func (s *Service) listPositions(encodedIDs []byte) (positions []uint64) {
 	}
 	work := s.config.CPUThrottle.StartWork()
 	defer work.Pause()
-	for id := range slices.Chunk(encodedIDs, body.StorageIDSize) {
-		positions = append(positions, s.config.AsyncStore.GetPosition(body.StorageID(id)))
-		work.CountStep()
+	positions = make([]uint64, len(encodedIDs)/body.StorageIDSize)
+	for start := 0; start < len(positions); start += positionBatchLength {
+		batch := encodedIDs[start*body.StorageIDSize : min(start+positionBatchLength, len(positions))*body.StorageIDSize]
+		s.config.AsyncStore.FindCopies(batch, func(idIndex int, _ uint32, position uint64) { positions[start+idIndex] = position })
+		work.Pause()
 	}
 	return positions
 }

@@ -20,9 +20,14 @@ type roundsOnDisk struct {
 	readCount, queryCount int
 }
 
-func (d *roundsOnDisk) GetPosition(id body.StorageID) uint64 {
+func (d *roundsOnDisk) FindCopies(encodedIDs []byte, visit func(idIndex int, size uint32, position uint64)) {
 	d.queryCount++
-	return d.positions[id]
+	for index := range len(encodedIDs) / body.StorageIDSize {
+		id := body.StorageID(encodedIDs[index*body.StorageIDSize:])
+		if size, isFound := d.store.Size(id); isFound {
+			visit(index, uint32(size), d.positions[id])
+		}
+	}
 }
 
 func (d *roundsOnDisk) ReadBatch(ids []body.StorageID, _ func() bool, visit func(body.StorageID, []byte)) (readCount int) {

@@ -37,17 +37,39 @@ const (
 
 // ComputeSum returns the first bytes of the SHA-256 of the key, purpose and data.
 func (k *FingerprintKey) ComputeSum(purpose SumPurpose, data []byte) [KeyedSumSize]byte {
+	hash := k.computeHash(purpose, data)
+	return [KeyedSumSize]byte(hash[:])
+}
+
+func (k *FingerprintKey) computeHash(purpose SumPurpose, data []byte) [sha256.Size]byte {
 	message := append(make([]byte, 0, 2*sha256.BlockSize), k[:]...)
-	sum := sha256.Sum256(append(append(message, byte(purpose)), data...))
-	return [KeyedSumSize]byte(sum[:])
+	return sha256.Sum256(append(append(message, byte(purpose)), data...))
 }
 
 // ComputeFingerprint returns the fingerprint of id.
-func (k *FingerprintKey) ComputeFingerprint(id StorageID) (fingerprint Fingerprint) {
-	sum := k.ComputeSum(sumOfStorageID, id[:])
-	copy(fingerprint[:fingerprintPrefixSize], id[:])
-	copy(fingerprint[fingerprintPrefixSize:], sum[:])
+func (k *FingerprintKey) ComputeFingerprint(id StorageID) Fingerprint {
+	fingerprint, _ := k.HashID(id)
 	return fingerprint
+}
+
+// HashID returns the fingerprint of id, and the digest of the set that has only id.
+func (k *FingerprintKey) HashID(id StorageID) (fingerprint Fingerprint, digest SetDigest) {
+	hash := k.computeHash(sumOfStorageID, id[:])
+	copy(fingerprint[:fingerprintPrefixSize], id[:])
+	copy(fingerprint[fingerprintPrefixSize:], hash[:KeyedSumSize])
+	return fingerprint, SetDigest{binary.BigEndian.Uint64(hash[16:]), binary.BigEndian.Uint64(hash[24:])}
+}
+
+// SetDigest stands for a set of storage ids. It sums other bits of their keyed hashes than the fingerprints have,
+// so it needs no order, and tells apart ids that share a fingerprint.
+type SetDigest [2]uint64
+
+// Add joins a disjoint set.
+func (d *SetDigest) Add(other SetDigest) { d[0], d[1] = d[0]+other[0], d[1]+other[1] }
+
+// Encode returns the digest's form in a message.
+func (d *SetDigest) Encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d[0]), d[1])
 }
 
 // CompareFingerprints orders fingerprints by their bytes.

@@ -789,7 +789,7 @@ type MatchFingerprintsRequest struct {
 	FingerprintKeys [][]byte `protobuf:"bytes,2,rep,name=fingerprint_keys,json=fingerprintKeys,proto3" json:"fingerprint_keys,omitempty"`
 	// Concatenated, in order.
 	Fingerprints []byte `protobuf:"bytes,3,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
-	// The hash of the sorted, concatenated storage ids of the matches that the caller knows.
+	// The body.SetDigest, under the first key, of the matches that the caller knows.
 	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

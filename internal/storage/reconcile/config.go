@@ -23,9 +23,10 @@ import (
 type Store interface {
 	// Has reports whether the node has an fsynced copy.
 	Has(id body.StorageID) bool
-	Size(id body.StorageID) (size int, isFound bool)
 	// List returns the ids with the prefix in ascending order.
 	List(prefix body.Prefix) []body.StorageID
+	// VisitCopies is List in batches and in no order. It may repeat a copy.
+	VisitCopies(prefix body.Prefix, visit func(batch []segment.Copy))
 	// PutForRepair returns nil only when every body is fsynced.
 	PutForRepair(bodies []segment.Body) error
 	Delete(ids []body.StorageID) (deletedCount int, err error)

@@ -16,11 +16,11 @@ import (
 const (
 	// Fewer bodies fill so few chunks that each has many adjacent ones.
 	minOrderedBodyCount = 4096
-	// maxOrderedChunkCount bounds a request to 4 MiB.
-	maxOrderedChunkCount = 128
+	// maxOrderedChunkCount bounds a request to 8 MiB. The pull of each page may read the source's whole disk.
+	maxOrderedChunkCount = 256
 	minPositionsTimeout  = 2 * time.Second
-	// The source looks up each body under a throttle.
-	positionsTimeoutPerBody = 30 * time.Microsecond
+	// The source looks up each body under a throttle. A pull without the answer takes far longer than this.
+	positionsTimeoutPerBody = 200 * time.Microsecond
 )
 
 // orderChunksByDisk returns chunks of the same references. No result of a pull depends on their order.

@@ -10,14 +10,11 @@ import (
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// In a smaller set, such as the gain of a second list, most ids fail a search for their prefix, which is cheaper than their hash.
-const maxPrefixCheckedValues = 1024
-
 // fingerprintSet joins lists whose index groups may have different keys. It matches an id under each of the keys, and so
 // matches at least the ids that each list matches under its own.
 type fingerprintSet struct {
 	keys   []body.FingerprintKey
-	values []body.Fingerprint // sorted and distinct, except between addList and sortValues
+	values []body.Fingerprint // sorted and distinct
 }
 
 // addList takes the output of a response that validateFingerprints has accepted.
@@ -26,7 +23,11 @@ func (s *fingerprintSet) addList(key, list []byte) {
 		return
 	}
 	s.addKeys(body.FingerprintKey(key))
-	s.values = appendFingerprints(s.values, list)
+	values := appendFingerprints(nil, list)
+	if !slices.IsSortedFunc(values, body.CompareFingerprints) {
+		slices.SortFunc(values, body.CompareFingerprints)
+	}
+	s.values = uniteSorted(s.values, slices.Compact(values), body.CompareFingerprints)
 }
 
 func appendFingerprints(values []body.Fingerprint, list []byte) []body.Fingerprint {
@@ -45,44 +46,11 @@ func (s *fingerprintSet) addKeys(keys ...body.FingerprintKey) {
 	}
 }
 
-func (s *fingerprintSet) sortValues() {
-	slices.SortFunc(s.values, body.CompareFingerprints)
-	s.values = slices.Compact(s.values)
-}
-
 // merge adds other, and returns the values that s has gained.
 func (s *fingerprintSet) merge(other fingerprintSet) (gained []body.Fingerprint) {
 	s.addKeys(other.keys...)
 	s.values, gained = mergeSorted(s.values, other.values, body.CompareFingerprints)
 	return gained
-}
-
-func (s *fingerprintSet) findValue(fingerprint body.Fingerprint) (position int, isFound bool) {
-	return slices.BinarySearchFunc(s.values, fingerprint, body.CompareFingerprints)
-}
-
-// hasPrefixOf reports whether a value has the prefix of id.
-func (s *fingerprintSet) hasPrefixOf(id body.StorageID) bool {
-	const prefixSize = body.FingerprintPrefixLength / 8
-	var lowest body.Fingerprint
-	copy(lowest[:prefixSize], id[:])
-	position, _ := s.findValue(lowest)
-	return position < len(s.values) && bytes.HasPrefix(s.values[position][:], id[:prefixSize])
-}
-
-// matchID calls onMatch, unless it is nil, with the position of each value that id matches.
-func (s *fingerprintSet) matchID(id body.StorageID, onMatch func(position int)) (isMatch bool) {
-	if len(s.values) < maxPrefixCheckedValues && !s.hasPrefixOf(id) {
-		return false
-	}
-	for index := range s.keys {
-		if position, isFound := s.findValue(s.keys[index].ComputeFingerprint(id)); isFound {
-			if isMatch = true; onMatch != nil {
-				onMatch(position)
-			}
-		}
-	}
-	return isMatch
 }
 
 // mayHaveNewFingerprints reports whether a range has moved to a group with another key, so that a body which is no

@@ -19,10 +19,12 @@ const (
 	// A new order starts with the shortest, so that a long outage does not delay its pulls.
 	minListTimeout   = 4 * time.Second
 	maxListDoublings = 3
+	// A call that outlasts a third of its timeout is repeated on another replica, which would double the scans of large groups.
+	listTimeoutPerReference = 40 * time.Microsecond
 	// After a call that took this long to fail, passes skip the group for as long. A faster refusal, as from a
 	// control node that is starting, blocks no pass, whereas each skip fails one and doubles its retry delay.
 	groupRetryDelay = time.Second
-	// The wait for a busy group doubles from minBusyDelay, up to maxBusyDoublings times.
+	// The wait for a busy server doubles from minBusyDelay, up to maxBusyDoublings times.
 	minBusyDelay     = 50 * time.Millisecond
 	maxBusyDoublings = 5
 	// A list that does not cover the key space is read again after this long: a range was moving.
@@ -47,10 +49,13 @@ type referenceList struct {
 	isComplete      bool
 }
 
-// hasBody reports whether a head may need the body.
-func (l *referenceList) hasBody(id body.StorageID) bool {
+// hasBody reports whether a head may need the body. fingerprints is the index of l.fingerprints.
+func (l *referenceList) hasBody(id body.StorageID, fingerprints *fingerprintIndex) bool {
 	_, isListed := slices.BinarySearchFunc(l.references, reference{id: id}, compareReferences)
-	return isListed || l.fingerprints.matchID(id, nil)
+	if !isListed {
+		_, isListed = fingerprints.matchID(id, nil)
+	}
+	return isListed
 }
 
 // groupAnswer is what one snapshot says about one prefix.
@@ -59,12 +64,12 @@ type groupAnswer struct {
 	snapshot                               ReplicaResponse
 }
 
-func getListTimeout(passes []*pass) time.Duration {
+func (r *Reconciler) getListTimeout(passes []*pass) time.Duration {
 	doublingCount := maxListDoublings
 	for _, current := range passes {
 		doublingCount = min(doublingCount, current.failureCount)
 	}
-	return minListTimeout << doublingCount
+	return minListTimeout<<doublingCount + time.Duration(r.copiesPerGroup.Load())*listTimeoutPerReference
 }
 
 // isAwaitedGroupFailing asks for one prefix, if all passes await a group. Until it answers, no list could be complete.
@@ -74,7 +79,7 @@ func (r *Reconciler) isAwaitedGroupFailing(ctx context.Context, passes []*pass, 
 		return false
 	}
 	nodeIDs := current.OrderReplicaNodes(groupID, r.drawRotation())
-	return len(r.queryGroup(ctx, groupID, nodeIDs, []body.Prefix{passes[0].order.prefix}, listQuery{epochFloor: epochFloor}, getListTimeout(passes))) == 0
+	return len(r.queryGroup(ctx, groupID, nodeIDs, []body.Prefix{passes[0].order.prefix}, listQuery{epochFloor: epochFloor}, r.getListTimeout(passes))) == 0
 }
 
 // listReferences returns one list per pass, and the replicas that answered, none of which is in excluded.
@@ -85,7 +90,10 @@ func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, query l
 		lists[index].pass = current
 	}
 	selector := &replicaSelector{rotation: r.drawRotation(), isShared: query.minSharedFloor != 0, excluded: excluded, answered: replicaSet{}}
-	timeout := getListTimeout(passes)
+	if selector.isShared {
+		selector.rotation = getSharedRotation(passes)
+	}
+	timeout := r.getListTimeout(passes)
 	for relistCount := 0; ; relistCount++ {
 		var prefixes []body.Prefix
 		var incomplete []*referenceList
@@ -140,10 +148,9 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 		index = (index + int(r.config.NodeID)) % len(groupIDs)
 		answers[index] = r.queryGroup(ctx, groupIDs[index], selector.listCandidates(current, groupIDs[index]), prefixes, query, timeout)
 	})
-	work := r.config.CPUThrottle.StartWork()
-	defer work.Pause()
 	haveAllAnswered = true
 	for index, list := range lists {
+		work := r.config.CPUThrottle.StartWork()
 		for groupIndex, groupAnswers := range answers {
 			if index >= len(groupAnswers) {
 				haveAllAnswered = false
@@ -158,10 +165,8 @@ func (r *Reconciler) extendLists(ctx context.Context, selector *replicaSelector,
 				list.fencedSnapshots = append(list.fencedSnapshots, answer.snapshot)
 			}
 		}
-		list.references = body.SortByID(list.references, prefixes[index].Length, func(item *reference) *body.StorageID { return &item.id }, work.CountStep)
-		list.references = slices.CompactFunc(list.references, func(a, b reference) bool { return a.id == b.id })
-		list.fingerprints.sortValues()
 		work.Pause()
+		list.references = r.sortReferences(list.references, prefixes[index])
 		r.Counters.ListedReferences.Add(int64(len(list.references) + len(list.fingerprints.values)))
 	}
 	markCompleteLists(lists)
@@ -212,7 +217,11 @@ func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []u
 			request.Prefixes = append(request.Prefixes, prefix.Encode())
 		}
 		startedAt := r.config.Runtime.Now()
-		response, err := r.listWhenAdmitted(ctx, nodeIDs, request, timeout)
+		var response ReplicaResponse
+		err := r.retryWhileBusy(ctx, func() (err error) {
+			response, err = r.config.Lister.ListReferences(ctx, nodeIDs, request, timeout)
+			return err
+		})
 		if err == nil {
 			err = validateReferences(response.ListReferencesResponse, prefixes)
 		}
@@ -237,15 +246,15 @@ func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []u
 	return answers
 }
 
-// listWhenAdmitted repeats request while the group is busy. To fail instead would discard the answers of all other groups,
+// retryWhileBusy repeats call while its server is busy. To fail instead would discard the answers of all other servers,
 // and the repeated pass would keep them busy.
-func (r *Reconciler) listWhenAdmitted(ctx context.Context, nodeIDs []uint32, request *wire.ListReferencesRequest, timeout time.Duration) (ReplicaResponse, error) {
+func (r *Reconciler) retryWhileBusy(ctx context.Context, call func() error) error {
 	// The delays differ by node, so that nodes that were refused together do not return together.
 	baseDelay := minBusyDelay + minBusyDelay*time.Duration(r.config.NodeID%16)/16
 	for attempt := 0; ; attempt++ {
-		response, err := r.config.Lister.ListReferences(ctx, nodeIDs, request, timeout)
+		err := call()
 		if err == nil || rpc.Classify(err).Code != rpc.CodeBusy || !r.config.Runtime.Sleep(ctx, baseDelay<<min(attempt, maxBusyDoublings)) {
-			return response, err
+			return err
 		}
 	}
 }

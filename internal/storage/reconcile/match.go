@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/storage/segment"
 )
 
 // A fingerprint does not name a body to pull, and a local match does not exclude a second body with that fingerprint.
@@ -19,12 +20,15 @@ const (
 	// maxMatchedFingerprints bounds a request to 5 MiB, and its response to about 18.
 	maxMatchedFingerprints = 1 << 19
 	maxConcurrentMatches   = 4
-	minMatchTimeout        = 2 * time.Second
-	// The peer hashes each of its bodies, under a throttle.
-	matchTimeoutPerFingerprint = 50 * time.Microsecond
+	// The node serves requests for maxServedIDs ids at a time, or one larger request. Each id takes about 100 bytes.
+	maxServedIDs    = 1 << 18
+	minMatchTimeout = 2 * time.Second
+	// The peer hashes each of its bodies, under a throttle that its own passes share.
+	matchTimeoutPerFingerprint = 200 * time.Microsecond
 )
 
-// MatchFingerprints serves wire.MatchFingerprints.
+// MatchFingerprints serves wire.MatchFingerprints. It fails with rpc.CodeBusy while it serves too many others, which would
+// exhaust the memory, and share the throttle until all of their callers had timed out.
 func (r *Reconciler) MatchFingerprints(request *wire.MatchFingerprintsRequest) (*wire.MatchFingerprintsResponse, error) {
 	prefix, err := body.DecodePrefix(request.Prefix)
 	if err != nil {
@@ -34,44 +38,60 @@ func (r *Reconciler) MatchFingerprints(request *wire.MatchFingerprintsRequest) (
 	if len(request.Fingerprints)%body.FingerprintSize != 0 || slices.ContainsFunc(request.FingerprintKeys, hasWrongSize) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "fingerprints must have %d bytes each, and their keys %d", body.FingerprintSize, body.FingerprintKeySize)
 	}
-	var requested fingerprintSet
+	// The cost is that of the node's own bodies, however few the fingerprints are.
+	idCount := int64(min(max(len(request.Fingerprints)/body.FingerprintSize, int(r.copiesPerGroup.Load())), maxServedIDs))
+	if !r.servedIDs.TryAcquire(idCount) {
+		return nil, rpc.Errorf(rpc.CodeBusy, "matching %d more ids would exceed the limit of %d", idCount, maxServedIDs)
+	}
+	defer r.servedIDs.Release(idCount)
+	requested := fingerprintSet{values: appendFingerprints(nil, request.Fingerprints)}
+	if !slices.IsSortedFunc(requested.values, body.CompareFingerprints) {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "fingerprints must be in ascending order")
+	}
 	for _, key := range request.FingerprintKeys {
 		requested.addKeys(body.FingerprintKey(key))
 	}
-	requested.values = appendFingerprints(nil, request.Fingerprints)
-	matches := r.listMatches(prefix, &requested, nil)
-	if bytes.Equal(computeDigest(matches), request.Digest) {
+	stored := r.matchCopies(prefix, newFingerprintIndex(requested), nil, nil)
+	if bytes.Equal(stored.digest.Encode(), request.Digest) {
 		return &wire.MatchFingerprintsResponse{}, nil
 	}
-	r.fillSizes(matches)
-	return &wire.MatchFingerprintsResponse{References: encodeReferences(matches)}, nil
+	return &wire.MatchFingerprintsResponse{References: encodeReferences(r.sortReferences(stored.matches, prefix))}, nil
 }
 
-// listMatches returns the stored bodies that match set, in order and without sizes.
-func (r *Reconciler) listMatches(prefix body.Prefix, set *fingerprintSet, onMatch func(position int)) (matches []reference) {
-	ids := r.config.Store.List(prefix)
+// storedMatches are the stored bodies that match a page, in no order.
+type storedMatches struct {
+	matches, unreadable []reference
+	digest              body.SetDigest
+}
+
+// matchCopies hashes each stored body with the prefix. onMatch and onMismatch may be nil.
+func (r *Reconciler) matchCopies(prefix body.Prefix, page *fingerprintIndex, onMatch func(position int), onMismatch func(body.StorageID),
+) (stored storedMatches) {
 	work := r.config.CPUThrottle.StartWork()
 	defer work.Pause()
-	matches = make([]reference, 0, min(len(ids), len(set.values)))
-	for _, id := range ids {
-		work.CountStep()
-		if set.matchID(id, onMatch) {
-			matches = append(matches, reference{id: id})
+	copyCount := 0
+	r.config.Store.VisitCopies(prefix, func(batch []segment.Copy) {
+		if copyCount += len(batch); stored.matches == nil {
+			stored.matches = make([]reference, 0, len(page.values))
 		}
+		for index := range batch {
+			work.CountStep()
+			candidate := &batch[index]
+			if digest, isMatch := page.matchID(candidate.StorageID, onMatch); isMatch {
+				stored.digest.Add(digest)
+				stored.matches = append(stored.matches, reference{candidate.StorageID, candidate.Size})
+				if candidate.IsUnreadable {
+					stored.unreadable = append(stored.unreadable, reference{candidate.StorageID, candidate.Size})
+				}
+			} else if onMismatch != nil {
+				onMismatch(candidate.StorageID)
+			}
+		}
+	})
+	if copyCount > 0 {
+		r.copiesPerGroup.Store(int64(copyCount))
 	}
-	return matches
-}
-
-func (r *Reconciler) fillSizes(stored []reference) {
-	for index := range stored {
-		size, _ := r.config.Store.Size(stored[index].id)
-		stored[index].size = uint32(size)
-	}
-}
-
-func computeDigest(matches []reference) []byte {
-	digest := body.Sum(concatenateIDs(matches))
-	return digest[:]
+	return stored
 }
 
 // silentPeers are the nodes whose MatchFingerprints has failed. They are not asked again, so that each costs one timeout.
@@ -99,21 +119,23 @@ func (r *Reconciler) resolveFingerprints(ctx context.Context, passes []*pass, po
 		current := passes[index]
 		var remaining []body.Fingerprint
 		for values := range slices.Chunk(current.unresolved.values, maxMatchedFingerprints) {
-			page := fingerprintSet{current.unresolved.keys, values}
-			remaining = append(remaining, r.resolvePage(ctx, current, &page, policy, silent)...)
+			page := newFingerprintIndex(fingerprintSet{current.unresolved.keys, values})
+			remaining = append(remaining, r.resolvePage(ctx, current, page, policy, silent)...)
 		}
 		current.unresolved.values = remaining
 	})
 }
 
-func (r *Reconciler) resolvePage(ctx context.Context, current *pass, page *fingerprintSet, policy sourcePolicy, silent *silentPeers,
+func (r *Reconciler) resolvePage(ctx context.Context, current *pass, page *fingerprintIndex, policy sourcePolicy, silent *silentPeers,
 ) (remaining []body.Fingerprint) {
 	prefix, isResolved := current.order.prefix, make([]bool, len(page.values))
 	markResolved := func(position int) { isResolved[position] = true }
-	matches := r.listMatches(prefix, page, markResolved)
-	unreadable := r.selectAbsent(matches)
-	r.fillSizes(unreadable)
-	current.missing, _ = mergeReferences(current.missing, unreadable)
+	var onMismatch func(body.StorageID)
+	if !current.hasMatchedCopies {
+		current.hasMatchedCopies, onMismatch = true, func(id body.StorageID) { current.unmatched = append(current.unmatched, reference{id: id}) }
+	}
+	known := r.matchCopies(prefix, page, markResolved, onMismatch)
+	current.missing, _ = mergeReferences(current.missing, r.sortReferences(known.unreadable, prefix))
 	r.selectMatches(page, current.missing, markResolved) // A full reference may name the same body.
 	request := buildMatchRequest(prefix, page)
 	timeout := minMatchTimeout + time.Duration(max(len(page.values), current.listedCount))*matchTimeoutPerFingerprint
@@ -123,17 +145,21 @@ func (r *Reconciler) resolvePage(ctx context.Context, current *pass, page *finge
 		if !clusterMap.IsUp(nodeID) && policy == healthySources {
 			continue
 		}
-		request.Digest = computeDigest(matches)
+		request.Digest = known.digest.Encode()
 		theirs, isAnswered := r.fetchMatches(ctx, nodeID, request, timeout, silent)
 		// The members' reports make a previous member drop its copies.
 		if !isAnswered && clusterMap.IsUp(nodeID) && slices.Contains(previousMembers, nodeID) {
 			current.isUncompared = true
 		}
+		if len(theirs) == 0 {
+			continue
+		}
 		var gained []reference
-		matches, gained = mergeReferences(matches, theirs)
-		current.missing, _ = mergeReferences(current.missing, r.selectAbsent(r.selectMatches(page, gained, markResolved)))
+		known.matches, gained = mergeReferences(r.sortReferences(known.matches, prefix), theirs)
+		gained, digest := r.selectMatches(page, gained, markResolved)
+		known.digest.Add(digest)
+		current.missing, _ = mergeReferences(current.missing, r.selectAbsent(gained))
 	}
-	current.matches, _ = mergeReferences(current.matches, matches)
 	for position, fingerprint := range page.values {
 		if !isResolved[position] {
 			remaining = append(remaining, fingerprint)
@@ -142,19 +168,21 @@ func (r *Reconciler) resolvePage(ctx context.Context, current *pass, page *finge
 	return remaining
 }
 
-func (r *Reconciler) selectMatches(page *fingerprintSet, candidates []reference, onMatch func(position int)) (matches []reference) {
+func (r *Reconciler) selectMatches(page *fingerprintIndex, candidates []reference, onMatch func(position int)) (matches []reference, sum body.SetDigest) {
 	work := r.config.CPUThrottle.StartWork()
 	defer work.Pause()
-	for _, candidate := range candidates {
+	matches = selectItems(candidates, func(candidate reference) bool {
 		work.CountStep()
-		if page.matchID(candidate.id, onMatch) {
-			matches = append(matches, candidate)
+		digest, isMatch := page.matchID(candidate.id, onMatch)
+		if isMatch {
+			sum.Add(digest)
 		}
-	}
-	return matches
+		return isMatch
+	})
+	return matches, sum
 }
 
-func buildMatchRequest(prefix body.Prefix, page *fingerprintSet) *wire.MatchFingerprintsRequest {
+func buildMatchRequest(prefix body.Prefix, page *fingerprintIndex) *wire.MatchFingerprintsRequest {
 	request := &wire.MatchFingerprintsRequest{Prefix: prefix.Encode(), Fingerprints: make([]byte, 0, len(page.values)*body.FingerprintSize)}
 	for index := range page.keys {
 		request.FingerprintKeys = append(request.FingerprintKeys, page.keys[index][:])
@@ -172,7 +200,11 @@ func (r *Reconciler) fetchMatches(ctx context.Context, nodeID uint32, request *w
 	if silent.hasNode(nodeID) {
 		return nil, false
 	}
-	response, err := r.config.Source.MatchFingerprints(ctx, nodeID, request, timeout)
+	var response *wire.MatchFingerprintsResponse
+	err := r.retryWhileBusy(ctx, func() (err error) {
+		response, err = r.config.Source.MatchFingerprints(ctx, nodeID, request, timeout)
+		return err
+	})
 	if err == nil {
 		prefix, _ := body.DecodePrefix(request.Prefix)
 		err = validateList(response.References, prefix)

@@ -17,8 +17,9 @@ var errCollectionPaused = errors.New("collection is paused")
 // pass is one reconciliation of one placement group.
 type pass struct {
 	order *order // its prefix and isCollection are constant; the rest is guarded by Reconciler.mutex
-	// failureCount is that of the order when the pass started.
+	// failureCount and isRepair are those of the order when the pass started.
 	failureCount int
+	isRepair     bool
 	// failedGroupID is an index group that has not answered, or 0. At the start, it is that of order.getAwaitedGroup.
 	failedGroupID uint32
 	// minSharedFloor is the result of getMinSharedFloor.
@@ -33,8 +34,9 @@ type pass struct {
 	// unresolved has the fingerprints whose bodies the pass has yet to identify. listedCount is that of the first list.
 	unresolved  fingerprintSet
 	listedCount int
-	// matches are the bodies that are known to match a listed fingerprint, so that the deletion need not hash them again.
-	matches []reference
+	// unmatched are the copies that the first comparison found to match no fingerprint, so that the deletion need not hash the others again.
+	unmatched        []reference
+	hasMatchedCopies bool
 	// firstSnapshots are the fenced snapshots of the first list.
 	firstSnapshots []ReplicaResponse
 	// isUncompared: a previous member that is up has not answered, and may hold a body with a stored one's fingerprint.
@@ -76,22 +78,23 @@ func (r *Reconciler) runPasses(ctx context.Context, passes []*pass, epochFloor u
 		current.firstSnapshots = lists[index].fencedSnapshots
 		r.addNeededBodies(current, &lists[index])
 	}
-	// The first list suffices for pulls, so repair does not wait for the second. That is read while it can be shared.
+	// The first list suffices for pulls, so a repair does not wait for the second. That is read while it can be shared.
+	// Other passes wait, because under writes each would match its bodies again for what the second list adds.
 	var err error
 	var gainedLists []referenceList
-	silent := &silentPeers{}
+	silent, repairs := &silentPeers{}, selectItems(passes, func(current *pass) bool { return current.isRepair })
 	r.config.Runtime.RunAll(2, 2, func(taskIndex int) {
 		if taskIndex == 0 {
-			r.resolveFingerprints(ctx, passes, healthySources, silent)
+			r.resolveFingerprints(ctx, repairs, healthySources, silent)
 			weight = computeWeight(passes)
-			_, err = r.pullMissing(ctx, passes, healthySources)
+			_, err = r.pullMissing(ctx, repairs, healthySources)
 		} else {
 			gainedLists = r.confirmLists(ctx, passes, lists, query, answered)
 		}
 	})
 	var extended []*pass
 	for index, current := range passes {
-		if r.addNeededBodies(current, &gainedLists[index]) {
+		if r.addNeededBodies(current, &gainedLists[index]) || !current.isRepair {
 			extended = append(extended, current)
 		}
 	}
@@ -148,16 +151,14 @@ func (r *Reconciler) addNeededBodies(current *pass, list *referenceList) bool {
 	return len(absent)+len(list.fingerprints.values) > 0
 }
 
-func (r *Reconciler) selectAbsent(references []reference) (absent []reference) {
+// selectAbsent may return a part of references itself.
+func (r *Reconciler) selectAbsent(references []reference) []reference {
 	work := r.config.CPUThrottle.StartWork()
 	defer work.Pause()
-	for _, candidate := range references {
+	return selectItems(references, func(candidate reference) bool {
 		work.CountStep()
-		if !r.config.Store.Has(candidate.id) {
-			absent = append(absent, candidate)
-		}
-	}
-	return absent
+		return !r.config.Store.Has(candidate.id)
+	})
 }
 
 // pullMissing leaves in each pass the bodies that it could not pull.
@@ -200,11 +201,11 @@ func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epo
 	for index, list := range lists {
 		current := passes[index]
 		current.isComplete = current.isComplete && list.isComplete && !current.isUncompared
-		current.missing = slices.DeleteFunc(current.missing, func(candidate reference) bool { return !list.hasBody(candidate.id) })
-		previousCount := len(current.unresolved.values)
-		current.unresolved.values = slices.DeleteFunc(current.unresolved.values, func(fingerprint body.Fingerprint) bool {
-			_, isListed := list.fingerprints.findValue(fingerprint)
-			return !isListed
+		fingerprints, previousCount := newFingerprintIndex(list.fingerprints), len(current.unresolved.values)
+		current.missing = selectItems(current.missing, func(candidate reference) bool { return list.hasBody(candidate.id, fingerprints) })
+		current.unresolved.values = selectItems(current.unresolved.values, func(fingerprint body.Fingerprint) bool {
+			_, isListed := fingerprints.findValue(fingerprint)
+			return isListed
 		})
 		if len(current.unresolved.values) < previousCount && mayHaveNewFingerprints(current.firstSnapshots, list.fencedSnapshots) {
 			current.isComplete = false
@@ -215,14 +216,18 @@ func (r *Reconciler) forgetUnreferenced(ctx context.Context, passes []*pass, epo
 // deleteUnlisted deletes the copies that a complete list lacks. It reports false if the store failed, or the
 // history is in doubt.
 func (r *Reconciler) deleteUnlisted(current *pass, list *referenceList, epochFloor uint64) bool {
-	ids, matches := r.config.Store.List(current.order.prefix), current.matches
+	var ids []body.StorageID
+	if !current.hasMatchedCopies {
+		ids = r.config.Store.List(current.order.prefix)
+	}
+	for _, candidate := range r.sortReferences(current.unmatched, current.order.prefix) {
+		ids = append(ids, candidate.id)
+	}
 	work := r.config.CPUThrottle.StartWork()
+	fingerprints := newFingerprintIndex(list.fingerprints)
 	unlisted := slices.DeleteFunc(ids, func(id body.StorageID) bool {
 		work.CountStep()
-		for len(matches) > 0 && compareIDs(&matches[0].id, &id) < 0 {
-			matches = matches[1:]
-		}
-		return len(matches) > 0 && matches[0].id == id || list.hasBody(id)
+		return list.hasBody(id, fingerprints)
 	})
 	work.Pause()
 	err := r.deleteUnpinned(unlisted, epochFloor)

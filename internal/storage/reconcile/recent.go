@@ -48,7 +48,7 @@ func (r *Reconciler) queryRecentCommits(ctx context.Context, groupID uint32, pas
 		prefixes = append(prefixes, current.order.prefix)
 	}
 	for nodeIDs := r.config.GetMap().OrderReplicaNodes(groupID, r.drawRotation()); ; isForgotten = true {
-		answers = r.queryGroup(ctx, groupID, nodeIDs, prefixes, query, getListTimeout(passes))
+		answers = r.queryGroup(ctx, groupID, nodeIDs, prefixes, query, r.getListTimeout(passes))
 		position := slices.IndexFunc(answers, func(answer groupAnswer) bool {
 			return answer.snapshot.LacksRecentCommits || answer.snapshot.EpochFloor < query.epochFloor
 		})

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/peerhealth"
@@ -15,11 +17,11 @@ import (
 
 const (
 	// A batch of passes shares its ListReferences calls. Its length follows the weight of the previous
-	// batch: the bytes to pull, and referenceWeight for each reference.
-	initialBatchLength = 4
-	maxBatchLength     = 64
-	targetBatchWeight  = 1 << 30
-	referenceWeight    = 4 << 10
+	// batch: the bytes to pull, and referenceWeight for each reference. A reference takes about 150 bytes of memory,
+	// so a batch takes 40 MB unless one placement group is larger. The first batch has one pass.
+	maxBatchLength    = 64
+	targetBatchWeight = 1 << 30
+	referenceWeight   = 4 << 10
 
 	minRetryDelay     = 500 * time.Millisecond
 	maxRetryDoublings = 5
@@ -51,6 +53,7 @@ type order struct {
 	retryTime     time.Time
 	failureCount  int    // consecutive passes that were not done
 	attemptFloor  uint64 // the floor of the last pass
+	hasListed     bool   // a pass has read a list
 	hasPulled     bool   // a pass below minEpochFloor left nothing to pull
 	isCollected   bool   // a collection is done
 	isReporting   bool   // done, but the root group has not received the report
@@ -75,6 +78,9 @@ type Reconciler struct {
 	// rotationCount is the number of drawRotation calls.
 	rotationCount       atomic.Uint64
 	isPlacementDisputed atomic.Bool
+	// servedIDs bounds the MatchFingerprints calls in progress. copiesPerGroup is that of the last placement group that was matched.
+	servedIDs      *semaphore.Weighted
+	copiesPerGroup atomic.Int64
 
 	mutex       sync.Mutex
 	orders      []*order // most urgent first
@@ -89,7 +95,7 @@ type Reconciler struct {
 // New returns a Reconciler without orders. Before it runs, config.Pins must pin every body at the
 // epoch that registered the node's incarnation.
 func New(config Config) *Reconciler {
-	return &Reconciler{config: config, batchLength: initialBatchLength}
+	return &Reconciler{config: config, batchLength: 1, servedIDs: semaphore.NewWeighted(maxServedIDs)}
 }
 
 // replaceOrders keeps the progress of the orders that are unchanged. The caller holds the mutex.
@@ -177,19 +183,19 @@ func (r *Reconciler) ClaimBatch() *Batch {
 	current, now := r.config.GetMap(), r.config.Runtime.Now()
 	var passes []*pass
 	for _, candidate := range r.orders {
-		// A repair does not wait for the lists of audits, and an audit would keep a batch from sharing its scans.
-		if len(passes) > 0 && (len(passes) == r.getBatchLength(passes[0]) ||
-			passes[0].order.isRepair && !candidate.isRepair || passes[0].order.isShared && !candidate.isShared) {
+		// An audit would keep a batch from sharing its scans.
+		if len(passes) > 0 && (len(passes) == r.getBatchLength(passes[0]) || passes[0].order.isShared && !candidate.isShared) {
 			break
 		}
-		if len(passes) > 0 && passes[0].recentFloor != candidate.recentFloor {
+		// A repair does not wait for the lists of other passes.
+		if len(passes) > 0 && (passes[0].recentFloor != candidate.recentFloor || passes[0].isRepair != candidate.isRepair) {
 			continue
 		}
 		// An order for another prefix length waits for the next map or is replaced by the next heartbeat.
 		if candidate.prefix.Length == current.PrefixLength && r.hasOrderedRole(current, candidate) &&
 			candidate.isDue(now, current) && r.tryClaim(candidate.prefix) {
 			passes = append(passes, &pass{
-				order: candidate, failureCount: candidate.failureCount, epochFloor: current.EpochFloor,
+				order: candidate, failureCount: candidate.failureCount, isRepair: candidate.isRepair, epochFloor: current.EpochFloor,
 				minSharedFloor: r.getMinSharedFloor(candidate, current), failedGroupID: candidate.getAwaitedGroup(),
 				recentFloor: candidate.recentFloor,
 			})
@@ -271,6 +277,7 @@ func (r *Reconciler) releaseClaim(prefix body.Prefix) {
 
 func (r *Reconciler) recordPass(finished *pass) {
 	progress := finished.order
+	progress.hasListed = progress.hasListed || finished.listedFloor != 0
 	if finished.needsFullPass {
 		progress.recentFloor = 0
 		return

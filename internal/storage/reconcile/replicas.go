@@ -40,11 +40,7 @@ func (r *Reconciler) drawRotation() uint32 {
 // leaves the others for a second list. Those that are down come last.
 func (s *replicaSelector) listCandidates(current *clustermap.Map, groupID uint32) []uint32 {
 	answered := s.answered[groupID]
-	rotation := s.rotation
-	if s.isShared {
-		rotation = 0
-	}
-	others := current.OrderReplicaNodes(groupID, rotation+groupID, slices.Concat(answered, s.excluded[groupID])...)
+	others := current.OrderReplicaNodes(groupID, s.rotation+groupID, slices.Concat(answered, s.excluded[groupID])...)
 	if s.isShared {
 		slices.SortStableFunc(others, func(a, b uint32) int { return cmp.Compare(rankScanNode(current, a), rankScanNode(current, b)) })
 	}

@@ -44,7 +44,7 @@ func (r *Reconciler) getMinSharedFloor(candidate *order, current *clustermap.Map
 		minFloor = 0
 	}
 	minFloor = max(minFloor, candidate.minEpochFloor, r.listed.getFloor(candidate.prefix)+1)
-	if !candidate.isShared || candidate.failureCount > 0 || minFloor > current.EpochFloor {
+	if !candidate.isShared || candidate.failureCount > 0 && candidate.hasListed || minFloor > current.EpochFloor {
 		return 0
 	}
 	return minFloor
@@ -66,4 +66,13 @@ func (p *pass) recordAnswer(response *wire.ListReferencesResponse, query listQue
 	if query.minSharedFloor != 0 {
 		p.epochFloor = min(p.epochFloor, response.FencedFloor)
 	}
+}
+
+// getSharedRotation is equal on all members. Large placement groups are listed one at a time, and spread over the replicas.
+// The members' batches of smaller ones differ, and so all go to the same replicas.
+func getSharedRotation(passes []*pass) uint32 {
+	if len(passes) != 1 {
+		return 0
+	}
+	return passes[0].order.prefix.Value
 }

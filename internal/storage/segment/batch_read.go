@@ -42,17 +42,19 @@ func (s *Store) ReadBatch(ids []body.StorageID, shouldContinue func() bool, visi
 		}
 		readCount += len(runs)
 		for index, read := range s.readWave(runs, waveBytes) {
+			// The kernel refuses an asynchronous read that would wait, as for a full device queue. Single reads would cost far more.
+			if run := runs[index]; read.content == nil && len(run) > 1 {
+				if !shouldContinue() {
+					continue
+				}
+				start, end := getRunExtent(run)
+				read.content, read.pooled, _ = s.readFileExtent(run[0], start, end, forRepair, diskqueue.Background) // The caller reads again.
+			}
 			s.visitIntactCopies(runs[index], read.content, visit)
 			buffer.Put(read.pooled)
 		}
 	}
 	return readCount
-}
-
-// GetPosition returns a number that sorts copies in disk order, or 0 if the store has no copy.
-func (s *Store) GetPosition(id body.StorageID) uint64 {
-	stored, _ := s.findCopy(id)
-	return uint64(stored.fileID)<<32 | uint64(stored.offset)
 }
 
 // runContent has the bytes from a run's first record to its last, in a part of pooled. Both are nil after a failure.

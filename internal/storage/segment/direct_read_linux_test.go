@@ -170,6 +170,15 @@ func TestReadBatchJoinsNeighborsAndOmitsWhatItCannotSupply(t *testing.T) {
 	require.ErrorIs(t, err, body.ErrCorrupt)
 }
 
+func TestReadBatchRepeatsARefusedReadAsAWhole(t *testing.T) {
+	t.Parallel()
+	store, bodies := openDirectStore(t, &immediateReader{func([]byte) int { return -int(unix.EAGAIN) }}), makeBodies(0, 50, 300)
+	require.NoError(t, store.Put(bodies))
+	found, readCount := readBatch(store, bodies, func() bool { return true })
+	require.Equal(t, 1, readCount)
+	require.Len(t, found, len(bodies))
+}
+
 func TestReadBatchStopsBetweenWavesAndOmitsFailedReads(t *testing.T) {
 	t.Parallel()
 	callCount := 0
@@ -191,9 +200,13 @@ func TestPositionsFollowTheOrderOfPuts(t *testing.T) {
 	t.Parallel()
 	store, previous := openDirectStore(t, &immediateReader{}), uint64(0)
 	for _, value := range makeBodies(0, 20, 300) {
-		require.Zero(t, store.GetPosition(value.StorageID))
+		getPosition := func() (found uint64) {
+			store.FindCopies(value.StorageID[:], func(_ int, _ uint32, position uint64) { found = position })
+			return found
+		}
+		require.Zero(t, getPosition())
 		require.NoError(t, store.Put([]Body{value}))
-		require.Greater(t, store.GetPosition(value.StorageID), previous)
-		previous = store.GetPosition(value.StorageID)
+		require.Greater(t, getPosition(), previous)
+		previous = getPosition()
 	}
 }

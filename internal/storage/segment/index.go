@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -208,21 +209,19 @@ func (x *index) removeEntry(id body.StorageID) (previous location) {
 	return previous
 }
 
-// appendIDs appends the ids with the prefix from buckets start to end of one shard, and
-// reports whether the shard has further buckets.
-func (x *index) appendIDs(ids []body.StorageID, prefix body.Prefix, shardKey uint32, start, end int) (_ []body.StorageID, more bool) {
-	table := &x.shards[shardKey]
-	if start >= len(table.buckets) {
-		return ids, false
-	}
-	for _, number := range table.buckets[start:min(end, len(table.buckets))] {
-		for ; number != 0; number = x.getSlot(number).next {
-			if id := x.getSlot(number).id; prefix.Contains(id) {
-				ids = append(ids, id)
-			}
+// appendBuckets appends the entries of buckets start to end of one shard, and reports whether the shard has further buckets.
+// It follows all chains in step, and no branch depends on a slot, so that their cache misses overlap.
+func (x *index) appendBuckets(entries []entry, shardKey uint32, start, end int) (_ []entry, more bool) {
+	buckets := x.shards[shardKey].buckets
+	numbers := slices.Clone(buckets[min(start, len(buckets)):min(end, len(buckets))])
+	for len(numbers) > 0 {
+		numbers = slices.DeleteFunc(numbers, func(number uint32) bool { return number == 0 })
+		for position, number := range numbers {
+			next := x.getSlot(number)
+			entries, numbers[position] = append(entries, next.entry), next.next
 		}
 	}
-	return ids, end < len(table.buckets)
+	return entries, end < len(buckets)
 }
 
 // appendEntries appends the entries of one chunk whose files are selected, and reports whether

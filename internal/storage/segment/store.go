@@ -103,26 +103,6 @@ func (s *Store) findCopy(id body.StorageID) (entry, error) {
 	return entry{id, current}, nil
 }
 
-// List returns, in ascending order, the ids with the prefix. It includes every body that is
-// present throughout the call, and does not read the disk.
-func (s *Store) List(prefix body.Prefix) []body.StorageID {
-	var ids []body.StorageID
-	firstID, work := prefix.GetFirstID(), s.options.CPUThrottle.StartWork()
-	for shardIndex := range uint32(1) << max(0, shardPrefixLength-int(prefix.Length)) {
-		for start, more := 0, true; more; start += lockedBatchSize {
-			s.mutex.RLock()
-			ids, more = s.index.appendIDs(ids, prefix, getShardKey(&firstID)+shardIndex, start, start+lockedBatchSize)
-			s.mutex.RUnlock()
-			if cap(ids)-len(ids) < min(len(ids), 2*lockedBatchSize) {
-				ids = slices.Grow(ids, len(ids)) // append would grow it by only a quarter, under the lock
-			}
-			work.Pause()
-		}
-	}
-	ids = body.SortByID(ids, prefix.Length, func(id *body.StorageID) *body.StorageID { return id }, work.CountStep)
-	return slices.Compact(ids) // A bucket split between two batches can repeat an id.
-}
-
 // Delete removes the copies that exist and returns their number. It does not fsync.
 func (s *Store) Delete(ids []body.StorageID) (deletedCount int, err error) {
 	s.writeBarrier.RLock()
