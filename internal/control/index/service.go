@@ -32,7 +32,9 @@ const (
 	minReadWorkerCount = 4
 	// A new leader's caches are empty, so nearly each of its lookups waits for the disk.
 	lookupWorkerFactor = 8
-	coresPerScanWorker = 4
+	// The scan of a large index mostly waits for the disk. The throttle bounds the CPU time of all scan workers together.
+	coresPerScanWorker = 2
+	minScanWorkerCount = 2
 )
 
 // Options configures a Service. The fields after Verifier are optional.
@@ -105,7 +107,7 @@ func NewService(options Options) *Service {
 		standbyWorkers:  newWorkerPool(options.Runtime, "index standby", 1, true),
 		listWorkers:     newWorkerPool(options.Runtime, "index list", readWorkerCount, false),
 		listShares:      fairshare.NewPool(int64(readWorkerCount)),
-		scanWorkers:     newWorkerPool(options.Runtime, "index scan", max(1, options.CoreCount/coresPerScanWorker), true),
+		scanWorkers:     newWorkerPool(options.Runtime, "index scan", max(minScanWorkerCount, options.CoreCount/coresPerScanWorker), true),
 		sharedLists:     newSharedLists(options.Runtime),
 	}
 	service.grant.maxRate = maxRoundsPerCoreSecond * float64(options.CoreCount)

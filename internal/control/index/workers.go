@@ -1,6 +1,8 @@
 package index
 
 import (
+	"time"
+
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/control/consensus"
 )
@@ -10,6 +12,8 @@ const (
 	// A throttled job takes tens of milliseconds with its pauses. In a longer queue jobs would outlive their
 	// callers' timeouts, and the workers would run only jobs that nobody waits for.
 	maxQueuedJobsPerThrottledWorker = 16
+	// For the same reason, a throttled job that has waited this long is refused: those of large placement groups take seconds.
+	maxThrottledWait = time.Second
 )
 
 // job is blocking work. Exactly one of its functions is called.
@@ -20,7 +24,8 @@ type job struct {
 
 // workerPool runs jobs in order on a fixed number of tasks.
 type workerPool struct {
-	name string
+	name    string
+	runtime consensus.Runtime
 	// isThrottled selects background work: a short queue, and snapshots that pause as they are read.
 	isThrottled bool
 	workers     []consensus.Task
@@ -31,7 +36,7 @@ type workerPool struct {
 }
 
 func newWorkerPool(runtime consensus.Runtime, name string, workerCount int, isThrottled bool) *workerPool {
-	pool := &workerPool{name: name, isThrottled: isThrottled, workers: make([]consensus.Task, workerCount)}
+	pool := &workerPool{name: name, runtime: runtime, isThrottled: isThrottled, workers: make([]consensus.Task, workerCount)}
 	for index := range pool.workers {
 		pool.workers[index] = runtime.NewTask(name, func() { pool.runJobs(pool.workers[index]) })
 	}
@@ -64,11 +69,26 @@ func (p *workerPool) submit(submitted job) {
 		return
 	}
 	defer p.mutex.Unlock()
+	if p.isThrottled {
+		submitted = p.limitWait(submitted)
+	}
 	p.queue = append(p.queue, submitted)
 	if last := len(p.idleWorkers) - 1; last >= 0 {
 		p.idleWorkers[last].Schedule(0)
 		p.idleWorkers = p.idleWorkers[:last]
 	}
+}
+
+// limitWait returns a job that fails in place of submitted if it starts after maxThrottledWait.
+func (p *workerPool) limitWait(submitted job) job {
+	deadline := p.runtime.Now().Add(maxThrottledWait)
+	return job{fail: submitted.fail, run: func() {
+		if p.runtime.Now().After(deadline) {
+			submitted.fail(rpc.Errorf(rpc.CodeBusy, "%s queue is slow: the request has waited for over %s", p.name, maxThrottledWait))
+		} else {
+			submitted.run()
+		}
+	}}
 }
 
 func (p *workerPool) runJobs(worker consensus.Task) {

@@ -1,7 +1,9 @@
 package index
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,8 +11,31 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus"
 )
 
+type manualClockRuntime struct {
+	consensus.SystemRuntime
+	elapsed atomic.Int64
+}
+
+func (r *manualClockRuntime) Now() time.Time { return time.Unix(0, r.elapsed.Load()) }
+
+func TestThrottledPoolRefusesAJobThatHasWaitedTooLong(t *testing.T) {
+	runtime := &manualClockRuntime{}
+	pool := newWorkerPool(runtime, "scan", 1, true)
+	defer pool.close()
+	started, released, outcomes := make(chan struct{}), make(chan struct{}), make(chan error, 2)
+	pool.submit(job{run: func() { close(started); <-released }})
+	<-started
+	for range cap(outcomes) {
+		pool.submit(job{run: func() { outcomes <- nil }, fail: func(err error) { outcomes <- err }})
+		runtime.elapsed.Add(int64(maxThrottledWait * 2 / 3))
+	}
+	close(released)
+	require.Equal(t, rpc.CodeBusy, rpc.Classify(<-outcomes).Code)
+	require.NoError(t, <-outcomes)
+}
+
 func TestThrottledPoolRefusesJobsAsBusyUntilItsQueueHasCapacity(t *testing.T) {
-	pool := newWorkerPool(consensus.SystemRuntime{}, "scan", 1, true)
+	pool := newWorkerPool(&manualClockRuntime{}, "scan", 1, true)
 	defer pool.close()
 	started, released := make(chan struct{}), make(chan struct{})
 	pool.submit(job{run: func() { close(started); <-released }})
