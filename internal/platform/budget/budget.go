@@ -29,6 +29,9 @@ const (
 const (
 	// Work on a thread of low priority delays requests half as much, so it keeps twice as much.
 	minYieldingShare = 2 * MinShare
+	// While a quarter of the cores is idle, the minimum share of scans and comparisons rises to this. Their slices are too short to
+	// delay a request that finds a free core, and on a noisy host a latency rises above its baseline in every few updates.
+	maxScanFloor = 1.0 / 2
 	// Beside urgent work, normal work gets this fraction of the share, but at least MinShare.
 	displacedFraction = 1.0 / 4
 
@@ -67,6 +70,7 @@ type Budget struct {
 	usedAt, urgentUsedAt time.Time
 	hasRequests          bool // at the last update
 	saturation           saturation
+	scanFloor            float64
 	recovery             recoveryFloor
 }
 
@@ -162,13 +166,23 @@ func (b *Budget) ComputePause(priority Priority, duration time.Duration, now tim
 func (b *Budget) NewThrottle(priority Priority, coreCount int) *pace.Throttle {
 	var throttle *pace.Throttle
 	if priority == Urgent {
-		throttle = pace.NewScaledThrottle(coreCount, func(now time.Time) float64 { return b.useShare(Urgent, MinShare, true, now) })
+		throttle = pace.NewScaledThrottle(coreCount, b.useScanShare)
 	} else {
 		getShare := func(now time.Time) float64 { return b.useShare(Normal, minYieldingShare, true, now) }
 		throttle = pace.NewYieldingThrottle(coreCount, getShare, NewLowPriorityThreads().RunJob)
 	}
 	throttle.ReadThreadTime = readThreadTime
 	return throttle
+}
+
+func (b *Budget) useScanShare(now time.Time) float64 {
+	if b == nil {
+		return 1
+	}
+	b.mutex.Lock()
+	minShare := b.scanFloor
+	b.mutex.Unlock()
+	return b.useShare(Urgent, minShare, true, now)
 }
 
 func (b *Budget) updateShare(now time.Time) float64 {
@@ -198,6 +212,14 @@ func (b *Budget) updateShare(now time.Time) float64 {
 		share = min(share*increaseFactor, 1)
 	default:
 		share = min(2*share, 1)
+	}
+	switch {
+	case !wasUsed:
+		b.scanFloor = MinShare
+	case areCoresBusy:
+		b.scanFloor = max(b.scanFloor/2, MinShare)
+	default:
+		b.scanFloor = min(max(b.scanFloor, MinShare)*increaseFactor, maxScanFloor)
 	}
 	b.reduction, b.updatedAt, b.hasRequests = 1-share, now, hasRequests
 	return share

@@ -178,3 +178,15 @@ func TestRecoveryFloorRisesWhileTheCoresStayBusy(t *testing.T) {
 	node.serveWithoutWork(time.Millisecond)
 	require.InDelta(t, MinShare, runRecovery(0), 0, "the next recovery")
 }
+
+func TestScansKeepHalfOfTheirRateWhileCoresAreIdle(t *testing.T) {
+	node, idleFraction := newTestNode(), 0.4
+	node.simulateCores(&idleFraction)
+	node.serveWithoutWork(time.Millisecond)
+	require.InDelta(t, MinUrgentShare, node.useScanShare(node.now), 0)
+	require.InDelta(t, MinShare, node.runWorkAt(16, 20*time.Millisecond), 0)
+	require.InDelta(t, maxScanFloor, node.useScanShare(node.now), 0)
+	idleFraction = 0.2
+	node.runWorkAt(3, 20*time.Millisecond)
+	require.InDelta(t, MinUrgentShare, node.useScanShare(node.now), 0)
+}
