@@ -149,7 +149,7 @@ type PlacementGroups struct {
 	Unreadable int `json:"unreadable"`
 }
 
-// Repair sums the repair work of all storage nodes.
+// Repair sums the repair work of all storage nodes. The backlog is an estimate, which includes the passes that have not started.
 type Repair struct {
 	BacklogBodies   uint64  `json:"backlog_bodies"`
 	BacklogBytes    uint64  `json:"backlog_bytes"`

@@ -52,7 +52,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	export("cluster_problems", "Problems that the cluster and its nodes report in the status.", float64(len(status.ListReportedProblems())), nil)
 	export("cluster_leaderless_groups", "Raft groups that no live node reports leading.", float64(leaderlessCount), nil)
 	export("cluster_missing_bodies", "Referenced bodies that no reachable node holds.", float64(status.MissingBodyCount), nil)
-	export("cluster_repair_backlog_bytes", "Bytes that running passes have yet to copy.", float64(status.Repair.BacklogBytes), nil)
+	export("cluster_repair_backlog_bytes", "Estimate of the bytes that repairs and moves have yet to copy.", float64(status.Repair.BacklogBytes), nil)
 
 	counts, maxFill := map[[2]string]int{}, 0.0
 	for _, member := range status.Nodes {

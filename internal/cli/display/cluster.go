@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -52,12 +53,12 @@ func addSummary(table *Table, status *admin.Status) {
 	for _, state := range slices.Backward(slices.Sorted(maps.Keys(stateCounts))) {
 		states = append(states, fmt.Sprintf("%d %s", stateCounts[state], state))
 	}
-	repair, traffic := status.Repair, status.Traffic
+	traffic := status.Traffic
 	table.AddRow("nodes", strings.Join(states, ", "))
 	table.AddRow("releases", describeReleases(status))
 	addField("placement groups", admin.FieldPlacementGroups, describePlacementGroups(&status.PlacementGroups))
 	addField("missing bodies", admin.FieldMissingBodyCount, admin.FormatMissingCount(status.MissingBodyCount, status.PlacementGroups.Unconfirmed))
-	addField("repair", admin.FieldRepair, fmt.Sprintf("%d bodies (%s) to copy, at %s/s", repair.BacklogBodies, humanize.IBytes(repair.BacklogBytes), humanize.IBytes(uint64(repair.BytesPerSecond))))
+	addField("repair", admin.FieldRepair, describeRepair(&status.Repair))
 	if status.Settings.IsCollectionPaused {
 		table.AddRow("collection", "paused")
 	}
@@ -181,6 +182,15 @@ func AddGroups(table *Table, groups *[]admin.Group) {
 // AddPlacementGroups shows the counts of placement groups.
 func AddPlacementGroups(table *Table, groups *admin.PlacementGroups) {
 	table.AddRow("placement groups", describePlacementGroups(groups))
+}
+
+func describeRepair(repair *admin.Repair) string {
+	description := fmt.Sprintf("%d bodies (%s) to copy, at %s/s",
+		repair.BacklogBodies, humanize.IBytes(repair.BacklogBytes), humanize.IBytes(uint64(repair.BytesPerSecond)))
+	if repair.BacklogBodies == 0 || repair.BodiesPerSecond < 1 {
+		return description
+	}
+	return fmt.Sprintf("%s; about %s left", description, time.Duration(1+float64(repair.BacklogBodies)/repair.BodiesPerSecond)*time.Second)
 }
 
 func describePlacementGroups(groups *admin.PlacementGroups) string {

@@ -81,7 +81,7 @@ type Losses struct {
 // ListLosses returns up to maxBytes of ids for each kind of body.
 func (s *Scheduler) ListLosses(maxBytes int) (losses Losses) {
 	for index := range s.audits {
-		if len(s.audits[index].shortfalls) == 0 && s.hasCompleteMember(index) {
+		if len(s.audits[index].shortfalls) == 0 && (s.hasCompleteMember(index) || s.hasCompleteQuorum(index)) {
 			continue
 		}
 		lacking, undecidedIDs := s.intersectShortfalls(index)
@@ -136,6 +136,20 @@ func (s *Scheduler) hasCompleteMember(index int) bool {
 		}
 	}
 	return false
+}
+
+// hasCompleteQuorum reports whether so many members are up, and have kept their copies since a pass, that every later put has
+// reached one of them. Each may have missed some writes.
+func (s *Scheduler) hasCompleteQuorum(index int) bool {
+	intactCount := 0
+	for slot, nodeID := range s.state.Map.PlacementGroups[index].Members {
+		node := s.nodesByID[nodeID]
+		hasLostCopy := s.getDoneFloor(membership{index, slot}) < node.completedFloors[index].lossEpoch
+		if node.isUp() && s.state.Progress[index].ReconciledFloors[slot] >= node.RegisteredEpoch && !hasLostCopy {
+			intactCount++
+		}
+	}
+	return intactCount > body.Replication.MemberCount-body.Replication.DurableCount
 }
 
 // intersectShortfalls returns the bodies of a placement group that each of its members and previous members lacks,

@@ -171,3 +171,18 @@ func TestDeathOfAllHoldersIsCriticalBeforeTheirSuccessorsReport(t *testing.T) {
 	}
 	s.runUntil(time.Minute, func() bool { return s.getStatus().PlacementGroups.Unreadable == 0 })
 }
+
+func TestMissedWritesAndOneLostMemberLeaveNoGroupUnconfirmed(t *testing.T) {
+	s, members := newStalledSimulation(t)
+	prefixes, gateway := []uint32{s.state.Map.PlacementGroups[0].Prefix}, s.addGateway(200)
+	gateway.damagedPrefix, gateway.damagedNodeIDs = prefixes, members[:1]
+	s.sendHeartbeat(gateway)
+	s.runUntil(time.Minute, func() bool { return s.state.Progress[0].DamagedEpoch > 0 })
+	s.getNode(members[2]).isSilent = true
+	s.runUntil(5*time.Second, func() bool { return !s.state.Map.IsUp(members[2]) })
+	require.Zero(t, s.getStatus().PlacementGroups.Unconfirmed, "each put has reached one of the other two members")
+
+	s.getNode(members[1]).damagedPrefix = prefixes
+	s.runFor(3 * time.Second)
+	require.Equal(t, 1, s.getStatus().PlacementGroups.Unconfirmed, "the copy that a member has lost may have been the last")
+}

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -153,21 +152,43 @@ func TestGroupWithOneLiveMemberGetsAnotherAtOnce(t *testing.T) {
 	}
 	s.runFor(10 * time.Second)
 	for _, node := range s.listStorage()[2:] {
-		var copyCounts []int
+		var copyCounts, twoCopyIndexes []int
 		for _, order := range node.orders {
 			index, _ := s.state.ResolvePrefix(order.Prefix)
 			slot := slices.Index(s.state.Map.PlacementGroups[index].Members, node.record.Id)
 			require.Equal(t, s.state.Progress[index].ReconciledFloors[slot] == 0, order.IsRepair, "only a new member has bodies to pull")
-			copyCount := math.MaxInt
+			copyCount := 2 // A member that only compares waits for the node's last copies.
 			if order.IsRepair {
 				copyCount = s.scheduler.countLiveCopies(index)
 			}
-			copyCounts = append(copyCounts, copyCount)
+			if copyCounts = append(copyCounts, copyCount); copyCount == 2 {
+				twoCopyIndexes = append(twoCopyIndexes, index)
+			}
 		}
 		require.NotEmpty(t, copyCounts)
-		require.True(t, node.orders[0].IsRepair, "every surviving node is a new member of some placement group")
 		require.IsNonDecreasing(t, copyCounts)
+		require.IsIncreasing(t, twoCopyIndexes, "all members take the placement groups in one order")
 	}
+}
+
+func TestBacklogIncludesThePassesThatHaveNotStarted(t *testing.T) {
+	const groupBodyCount = 200_000
+	s := newSimulation(t, defaultShape)
+	lost, receiver := s.listStorage()[0], s.listStorage()[1]
+	lostCount := len(s.listGroups(lost)) * groupBodyCount
+	for _, node := range s.listStorage() {
+		node.stats.BodyCount, node.isStalled = uint64(len(s.listGroups(node))*groupBodyCount), true
+	}
+	s.runFor(2 * time.Second)
+	require.Zero(t, s.getStatus().Repair.BacklogBodies)
+
+	lost.isSilent = true
+	s.runFor(testRepairDelay + 10*time.Second)
+	require.EqualValues(t, lostCount, s.getStatus().Repair.BacklogBodies)
+	s.setStalled(false)
+	receiver.isStalled = true
+	s.runFor(10 * time.Second)
+	require.Less(t, s.getStatus().Repair.BacklogBodies, uint64(lostCount/2))
 }
 
 func TestDrainEmptiesTheNode(t *testing.T) {

@@ -83,9 +83,12 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 		rank := math.MaxInt
 		order.IsRepair = done < s.state.GetLastLossEpoch(member.index, member.slot)
 		order.IsShared = done < max(required, s.passFloor)
-		if order.IsRepair {
+		switch group := s.state.Map.PlacementGroups[member.index]; {
+		case order.IsRepair:
 			rank = s.countLiveCopies(member.index)
-		} else if done < required {
+		case done < required && len(group.PreviousMembers) > 0:
+			rank = s.getComparisonRank(group)
+		case done < required:
 			rank-- // ahead of the audits, because the group stays degraded, or a removal waits, until this member reports
 		}
 		ranked = append(ranked, rankedOrder{order, rank})
@@ -102,6 +105,13 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 		orders[index] = ranked[index].order
 	}
 	return orders
+}
+
+// getComparisonRank ranks the pass of a member that only compares like the new member's repair, but behind last copies.
+// The members then reach a placement group at about the same time, so they share its scans, and groups finish one after another.
+func (s *Scheduler) getComparisonRank(group *wire.PlacementGroup) int {
+	downCount := len(slices.DeleteFunc(slices.Concat(group.Members, group.PreviousMembers), s.state.Map.IsUp))
+	return len(group.Members) - min(downCount, 1)
 }
 
 // countLiveCopies counts the nodes that are up and probably hold most of a placement group.

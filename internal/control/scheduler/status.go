@@ -49,6 +49,7 @@ func (s *Scheduler) BuildStatus(state *root.State, now time.Time) *admin.Status 
 			addRates(status, node)
 		}
 	}
+	s.estimateBacklog(&status.Repair)
 	status.UnknownFields = s.listUnknownFields(losses)
 	return status
 }
@@ -106,8 +107,6 @@ func (s *Scheduler) countPlacementGroups(counts *admin.PlacementGroups) map[uint
 
 func addRates(status *admin.Status, node *observedNode) {
 	repair, traffic := &status.Repair, &status.Traffic
-	repair.BacklogBodies += node.storage.GetRepairBacklogBodies()
-	repair.BacklogBytes += node.storage.GetRepairBacklogBytes()
 	repair.BodiesPerSecond += node.repairedBodiesPerSecond
 	repair.BytesPerSecond += node.repairedBytesPerSecond
 	traffic.ReadsPerSecond += node.gateway.GetReadsPerSecond()

@@ -28,9 +28,9 @@ test("a slow response ends every health level but critical", () => {
   }
 });
 
-test("the backlog of the current passes predicts no end of a repair", () => {
+test("the backlog of a repair is shown as an estimate", () => {
   const details = loadPage()("describeRepair({ backlog_bodies: 9, backlog_bytes: 900, bodies_per_second: 1, bytes_per_second: 100 })");
-  assert.deepEqual([...details], ["warning", "900 B found so far, at 100 B/s"]);
+  assert.deepEqual([...details], ["warning", "about 900 B, at 100 B/s"]);
 });
 
 test("a running node in maintenance is up", () => {

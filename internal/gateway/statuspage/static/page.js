@@ -130,7 +130,7 @@ function createFigure(label, isKnown, value, severity, ...details) {
 /** Returns the severity and the details of the repair figure. The backlog omits the groups that await their pass, so it predicts no end. */
 function describeRepair(repair) {
   const rate = `${formatBytes(repair.bytes_per_second)}/s`;
-  return repair.backlog_bodies === 0 ? ["", rate] : ["warning", `${formatBytes(repair.backlog_bytes)} found so far, at ${rate}`];
+  return repair.backlog_bodies === 0 ? ["", rate] : ["warning", `about ${formatBytes(repair.backlog_bytes)}, at ${rate}`];
 }
 
 function renderFigures(status) {
