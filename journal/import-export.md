@@ -162,3 +162,14 @@ The median ratio is 1.45, but the two undisturbed runs with the fastest native i
 A continued import skipped keys that it had not written: the checkpoint matched another directory with equal names, sizes and times, and a cluster that was restored with the same tokens.
 Hashing the files and recording the cluster would close these two cases, but not a rollback or a deletion. So the import now sends a HEAD for each finished key, and puts it again unless its hash, attributes and expiry match.
 A continued export had the same fault. It now compares its records with a list, and continues from the first difference, so a tenant that changes loses that progress.
+
+## Mirrors and directories
+
+`import --delete` compares with one list, and not with a request per key: the list has hashes and attributes, and its versions make each delete conditional, so a client's later write survives.
+A merge of the sorted input with the list would need no memory, but neither a file nor a directory's walk is in key order.
+Unchanged records enter the checkpoint without their version, which may be of an earlier generation and would then look like a restore.
+
+An export to a directory refuses keys that cannot be files, instead of escaping them, because an import would not restore such a name. It never updates an existing tree, which would need the same care about deletions.
+
+20,000 files with 153 MiB, once each, on a machine with a load of 135: an import took 10.5 s, an unchanged one with `--delete` 2.4 s, and one that deleted 2,000 keys 2.0 s.
+The export of the rest took 7.8 s to a directory, including a sync of the shared filesystem, and 2.2 s to a file.

@@ -180,13 +180,14 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.Format, "format", "", "the store or tool that wrote the file: "+strings.Join(transfer.ListFormats(), ", "))
 	flags.StringArrayVar(&options.Include, "include", nil, "import only the files that match a glob; a hidden name needs its dot, as in '.*'")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "skip the files and directories that match a glob")
+	flags.BoolVar(&options.IsMirror, "delete", false, "skip unchanged records, and then delete the keys of --prefix that the input lacks")
 	flags.BoolVar(&options.PutsUnknown, "put-unknown", false, "after an interruption, also put the records whose outcome is unknown")
 	return command
 }
 
 func newExportCommand() *cobra.Command {
 	var options transfer.Options
-	command := newTenantCommand("export PATH", "Write keys with their values, metadata and expiry as JSON Lines", expectArguments(1, 1), func(call *tenantCall) error {
+	command := newTenantCommand("export PATH", "Write keys with their values, metadata and expiry as JSON Lines, or values as files", expectArguments(1, 1), func(call *tenantCall) error {
 		options.Path, options.Token, options.Messages = call.arguments[0], call.config.Token, call.command.ErrOrStderr()
 		if options.Path == "-" {
 			_, err := transfer.ExportToStream(call.ctx, call.client, call.command.OutOrStdout(), options)
@@ -194,7 +195,7 @@ func newExportCommand() *cobra.Command {
 		}
 		return show(call, transfer.AddSummary)(transfer.Export(call.ctx, call.client, options))
 	})
-	command.Long = command.Short + ". A PATH of - is standard output.\n" +
+	command.Long = command.Short + ". A PATH of - is standard output, and one that ends with / a directory.\n" +
 		"PATH appears when the export is complete. After an interruption, the same command continues PATH.partial."
 	addTransferFlags(command, &options, "export only keys with this prefix")
 	return command

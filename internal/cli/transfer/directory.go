@@ -26,6 +26,8 @@ import (
 type directorySource struct {
 	root, keyPrefix        string
 	inclusions, exclusions []string
+	// irregularPaths has the selected paths that were skipped, such as symbolic links.
+	irregularPaths map[string]bool
 }
 
 func newDirectorySource(options ImportOptions) (source, error) {
@@ -35,7 +37,7 @@ func newDirectorySource(options ImportOptions) (source, error) {
 	root, rootErr := filepath.EvalSymlinks(options.Path)
 	inclusions, inclusionErr := anchorPatterns(options.Include)
 	exclusions, exclusionErr := anchorPatterns(options.Exclude)
-	return &directorySource{root, options.Prefix, inclusions, exclusions}, errors.Join(rootErr, inclusionErr, exclusionErr)
+	return &directorySource{root, options.Prefix, inclusions, exclusions, map[string]bool{}}, errors.Join(rootErr, inclusionErr, exclusionErr)
 }
 
 // anchorPatterns makes patterns relative to the root. As in .gitignore, one without an inner slash matches at any depth.
@@ -88,6 +90,17 @@ func (s *directorySource) selectPath(relativePath string, isDirectory bool) (isS
 	return false, isSkippedAsHidden
 }
 
+func (s *directorySource) coversKey(key string) bool {
+	relativePath := strings.TrimPrefix(key, s.keyPrefix)
+	for index, character := range relativePath + "/" {
+		if character == '/' && s.irregularPaths[relativePath[:index]] {
+			return false
+		}
+	}
+	isSelected, _ := s.selectPath(relativePath, false)
+	return isSelected
+}
+
 func (s *directorySource) Close() error { return nil }
 
 func (s *directorySource) readPairs(ctx context.Context, digest, messages io.Writer) iter.Seq2[*pair, error] {
@@ -113,6 +126,7 @@ func (s *directorySource) readPairs(ctx context.Context, digest, messages io.Wri
 				return nil
 			case !entry.Type().IsRegular():
 				fmt.Fprintf(messages, "skipping %s: not a regular file\n", display.Quote(path))
+				s.irregularPaths[relativePath] = true
 				return nil
 			}
 			next, err := s.describeFile(path, relativePath, entry, digest)

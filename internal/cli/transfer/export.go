@@ -10,6 +10,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -35,9 +36,13 @@ type exportPosition struct {
 
 // Export writes the keys to options.Path, which appears only when it is complete. It continues the partial file of an
 // interrupted export. The result is no snapshot: it has each key that exists throughout, as of when it was read.
+// A directory, or a path that ends with a slash, gets a file for each key.
 func Export(ctx context.Context, tenant *client.Client, options Options) (*Summary, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
+	}
+	if information, err := os.Stat(options.Path); strings.HasSuffix(options.Path, "/") || err == nil && information.IsDir() {
+		return exportDirectory(ctx, tenant, options)
 	}
 	if information, err := os.Lstat(options.Path); err == nil && !information.Mode().IsRegular() {
 		return nil, fmt.Errorf("%s exists and is not a regular file; use - for standard output", options.Path)

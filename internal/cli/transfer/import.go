@@ -28,6 +28,8 @@ type ImportOptions struct {
 	Include, Exclude []string
 	// PutsUnknown also puts the records whose earlier put has an outcome that cannot be determined.
 	PutsUnknown bool
+	// IsMirror skips the records that are stored already, and finally deletes the keys of Prefix that the input lacks.
+	IsMirror bool
 }
 
 // Import checks the whole input, and then puts the last record of each key. If an import of the same content for the
@@ -41,11 +43,14 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 		return nil, err
 	}
 	defer input.Close()
-	run := &importRun{tenant: tenant, input: input, options: options}
+	run := &importRun{tenant: tenant, input: input, options: options, expiredKeys: map[string]bool{}}
 	var digest []byte
 	if run.keyHashes, digest, err = checkSource(ctx, input, options.Options); err == nil {
 		run.sortedHashes = slices.Sorted(slices.Values(run.keyHashes))
 		run.lastIndexes, err = run.findLastRecords(ctx)
+	}
+	if err == nil && options.IsMirror {
+		err = run.listStoredKeys(ctx)
 	}
 	if err == nil {
 		run.checkpoint, err = checkpoint.Open(checkpoint.Options{
@@ -60,6 +65,9 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 		err = errors.Join(run.checkUnknownOutcomes(), run.checkChangedKeys())
 	} else if count := run.checkpoint.GetProgress().CountFinished(); count > 0 {
 		err = fmt.Errorf("%w; %d of %d keys are imported, and the same command continues from there", err, count, len(run.keyHashes))
+	}
+	if err == nil && options.IsMirror {
+		err = run.deleteSurplusKeys(ctx)
 	}
 	if err != nil { // Without the checkpoint, a retry of the command would overwrite later writes.
 		return nil, errors.Join(err, run.checkpoint.Close())
@@ -92,7 +100,9 @@ type importRun struct {
 	options ImportOptions
 	// keyHashes has an element for each checked record, in the order of the input.
 	keyHashes, sortedHashes []uint64
-	lastIndexes             map[string]int64 // from findLastRecords
+	lastIndexes             map[string]int64        // from findLastRecords
+	stored                  map[string]client.Entry // from listStoredKeys
+	expiredKeys             map[string]bool         // of the stored keys whose record has expired
 	checkpoint              *checkpoint.Checkpoint
 	summary                 Summary
 	unknownCount            int64
@@ -108,6 +118,7 @@ const (
 	outcomeExpired
 	outcomeResumed
 	outcomeChanged
+	outcomeUnchanged
 	// outcomeUnknown is that of a record that an earlier run may have put, and whose key is absent or different.
 	outcomeUnknown
 )
@@ -244,6 +255,9 @@ func (r *importRun) importPair(ctx context.Context, next *pair, value []byte) (r
 			return recordResult{outcome: outcomeUnknown}, nil
 		}
 	}
+	if r.isUnchanged(next, value) && earlier == (checkpoint.Attempt{}) {
+		return recordResult{outcome: outcomeUnchanged}, nil
+	}
 	return r.putPair(ctx, next, value, checkpoint.Attempt{})
 }
 
@@ -274,6 +288,11 @@ func (r *importRun) countResult(result recordResult) {
 		r.summary.SupersededCount++
 	case outcomeExpired:
 		r.summary.ExpiredCount++
+		if _, isStored := r.stored[result.pair.key]; isStored {
+			r.expiredKeys[result.pair.key] = true
+		}
+	case outcomeUnchanged:
+		r.summary.UnchangedCount++
 	case outcomeResumed:
 		r.summary.ResumedCount++
 	case outcomeChanged:

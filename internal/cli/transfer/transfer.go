@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"iter"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -60,6 +61,17 @@ func (o Options) newProgressBar(description string, remainingCount int64) *progr
 		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"), progressbar.OptionClearOnFinish())
 }
 
+// yieldAll is an input of a pipeline that never fails.
+func yieldAll[Element any](elements []Element) iter.Seq2[Element, error] {
+	return func(yield func(Element, error) bool) {
+		for _, element := range elements {
+			if !yield(element, nil) {
+				return
+			}
+		}
+	}
+}
+
 // Summary counts the keys of a run.
 type Summary struct {
 	KeyCount   int64 `json:"key_count"`
@@ -72,12 +84,21 @@ type Summary struct {
 	SupersededCount int64 `json:"superseded_count"`
 	// ChangedCount is the number of keys that an interrupted import had finished, and that now differ or are absent.
 	ChangedCount int64 `json:"changed_count"`
+	// UnchangedCount and DeletedCount are those of an import that deletes.
+	UnchangedCount int64 `json:"unchanged_count"`
+	DeletedCount   int64 `json:"deleted_count"`
 }
 
 // AddSummary shows the result of a run.
 func AddSummary(table *display.Table, summary *Summary) {
 	table.AddRow("keys", summary.KeyCount)
 	table.AddRow("size", humanize.IBytes(uint64(summary.ValueBytes)))
+	if summary.UnchangedCount > 0 {
+		table.AddRow("skipped as unchanged", summary.UnchangedCount)
+	}
+	if summary.DeletedCount > 0 {
+		table.AddRow("deleted", summary.DeletedCount)
+	}
 	if summary.ResumedCount > 0 {
 		table.AddRow("finished earlier", summary.ResumedCount)
 	}

@@ -35,6 +35,8 @@ type fakeGateway struct {
 	refusedKey string
 	putCount   atomic.Int64
 	generation uint64
+	// rewrittenKey has another version than its list entry.
+	rewrittenKey string
 	// restoreCount raises the version that a read returns.
 	restoreCount int
 	// refusesLaterKeys extends refusedKey to all later keys.
@@ -63,7 +65,7 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case request.URL.Path == "/v1/keys":
 		var page client.Page
 		for _, key := range slices.Sorted(maps.Keys(g.values)) {
-			if key > request.URL.Query().Get("start_after") {
+			if key > request.URL.Query().Get("start_after") && strings.HasPrefix(key, request.URL.Query().Get("prefix")) {
 				page.Entries = append(page.Entries, client.Entry{Key: key, Version: 1, Size: int64(len(g.values[key])), Hash: body.Sum([]byte(g.values[key])).String()})
 			}
 		}
@@ -74,6 +76,12 @@ func (g *fakeGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case g.intercept != nil && request.Method == http.MethodPut && g.intercept(writer, request, key, string(value)):
 	case key == g.refusedKey, g.refusesLaterKeys && key > g.refusedKey:
 		writer.WriteHeader(http.StatusForbidden)
+	case request.Method == http.MethodDelete && request.Header.Get("If-Match") != "" && key == g.rewrittenKey:
+		writer.Header().Set("X-Certkv-Error", "precondition_failed")
+		http.Error(writer, `{"error": {"code": "precondition_failed"}}`, http.StatusPreconditionFailed)
+	case request.Method == http.MethodDelete:
+		delete(g.values, key)
+		writer.WriteHeader(http.StatusNoContent)
 	case request.Method == http.MethodPost:
 		for _, stored := range g.values {
 			if body.Sum([]byte(stored)).String() == request.URL.Query().Get("from_hash") {
