@@ -39,8 +39,9 @@ func (f *replayFixture) applyEntry(entry *wire.IndexEntry) {
 	batch := f.next.store.DB.NewBatch()
 	defer batch.Close()
 	require.NoError(f.t, f.ReplayEntry(batch, consensus.Entry{Index: f.next.AppliedIndex + 1, Data: data}, func() error {
-		for _, write := range entry.Writes { // A salvage counts a written key as known. These tests have one unknown key.
-			if f.unknown.Contains(store.AppendHeadKey(nil, write.Key)) {
+		decoded, _ := new(entryDecoder).decodeEntry(data)
+		for mutation := range decoded.iterateMutations { // A salvage counts a written key as known. These tests have one unknown key.
+			if f.unknown.Contains(store.AppendHeadKey(nil, mutation.Key)) {
 				*f.unknown = salvage.UnknownKeys{}
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,8 @@ var (
 	counterSpans = keyspan.Set{{Start: []byte{store.JournalPrefix}}}.Remove(headSpan).Subtract(secondarySpans)
 )
 
+const placeholderCharacter = "\x00"
+
 // Salvager is the salvage.Machine of an index group.
 type Salvager struct {
 	*Machine
@@ -45,7 +48,7 @@ type Salvager struct {
 	// tenant table, for which hasUsage says the same.
 	isComplete, hasUsage bool
 	reportLostKey        func(indexKey, hash []byte)
-	// updatedSummaries has the current summaries of the unknown heads whose expiry was updated since Restore.
+	// updatedSummaries has the current summaries of the unknown heads that an expiry update or an increment has changed since Restore.
 	updatedSummaries map[string][]byte
 }
 
@@ -88,9 +91,10 @@ func (s *Salvager) ReplayEntry(batch *pebble.Batch, logged consensus.Entry, comm
 	}
 	keys := slices.Concat(entry.SweepKeys, entry.MoveStep.GetChunk().GetKeys())
 	for index := range entry.commands {
-		keys = append(keys, entry.commands[index].GetFirstKey()) // It is nil in a damaged command.
+		keys = slices.AppendSeq(keys, entry.commands[index].IterateKeys) // A damaged command has one, which is nil.
 	}
 	if s.isComplete = s.isComplete && s.supplyPreviousHeads(entry.IndexEntry, keys); s.isComplete {
+		s.addAttributePlaceholders(entry)
 		readsUnknownRecords := s.mayReadUnknownRecords(entry.IndexEntry)
 		if _, err := s.Apply(batch, logged); err != nil {
 			return err
@@ -162,13 +166,34 @@ func (s *Salvager) invalidateSecondaries() {
 	}
 }
 
-// recordUpdatedSummaries returns the keys whose expiry entry updated from a summary. Their heads stay unknown, because they
-// lack the content type, the metadata and the witnesses.
+// addAttributePlaceholders follows supplyPreviousHeads. An increment keeps the attributes of its key, and a summary has
+// only their size. So they become a content type that no put can have, which keeps the usage exact.
+func (s *Salvager) addAttributePlaceholders(entry decodedEntry) {
+	for index := range entry.commands {
+		key := entry.commands[index].GetFirstKey()
+		head := s.pendingHeads[string(key)]
+		summary := store.ParseHeadSummary(head)
+		size := int(summary.AttributeBytes) - (len(key) - wire.TenantIDSize) // It is negative in a head of format 1.
+		if entry.commands[index].Increment != nil && summary.Exists() && len(head) == summary.Length && size != 0 {
+			placeholder, _ := (&wire.Head{ContentType: strings.Repeat(placeholderCharacter, max(size, 1))}).MarshalVT()
+			s.pendingHeads[string(key)] = slices.Concat(head, placeholder)
+		}
+	}
+}
+
+func hasPlaceholder(encoded []byte) bool {
+	var head wire.Head
+	return head.UnmarshalVTUnsafe(encoded) == nil && strings.HasPrefix(head.ContentType, placeholderCharacter)
+}
+
+// recordUpdatedSummaries returns the keys that entry has renewed or incremented from a summary. Their heads stay unknown,
+// because they lack the content type and the metadata, or the witnesses.
 func (s *Salvager) recordUpdatedSummaries(entry decodedEntry) (keys [][]byte) {
 	for mutation := range entry.iterateMutations {
 		head := s.pendingHeads[string(mutation.Key)]
-		if mutation.GetExpiryUpdate() != nil && len(head) > 0 && len(head) == store.ParseHeadSummary(head).Length {
-			s.updatedSummaries[string(mutation.Key)], keys = slices.Clone(head), append(keys, mutation.Key)
+		length := store.ParseHeadSummary(head).Length
+		if mutation.GetExpiryUpdate() != nil && len(head) > 0 && len(head) == length || hasPlaceholder(head) {
+			s.updatedSummaries[string(mutation.Key)], keys = slices.Clone(head[:length]), append(keys, mutation.Key)
 		}
 	}
 	return keys
@@ -182,8 +207,8 @@ func (s *Salvager) invalidateJournal() {
 	s.unknown.AddKey(store.AppendNumberedKey(nil, store.JournalPrefix, s.next.AppliedIndex))
 }
 
-// supplyPreviousHeads substitutes the leader's copies for the unknown heads that entry reads. Only an expiry update can
-// have changed such a head since Restore, or it would be known.
+// supplyPreviousHeads substitutes the leader's copies for the unknown heads that entry reads. Only an expiry update or an
+// increment can have changed such a head since Restore, or it would be known.
 func (s *Salvager) supplyPreviousHeads(entry *wire.IndexEntry, keys [][]byte) (hasAll bool) {
 	for position, key := range keys {
 		if key == nil || !s.isHeadUnknown(key) {
