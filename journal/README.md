@@ -169,6 +169,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [fault-testing](fault-testing.md): checking the promises from outside
 - [simulation](simulation.md): the deterministic simulation of a whole cluster
+- [checks-of-extensions](checks-of-extensions.md): checking streams, feeds, counters, atomic writes and the past
 - [independent-check](independent-check.md): an independent check on separate machines
 - [operating-procedures](operating-procedures.md): running the operating procedures
 - [script-names](script-names.md): the former names of reproduction scripts, which the journal still uses

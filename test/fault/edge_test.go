@@ -12,19 +12,24 @@ import (
 )
 
 func TestWorkersKeepTheirGuaranteesThroughEdgeProcesses(t *testing.T) {
-	runEdgeScenario(t, history.WorkerdDriver{})
+	runEdgeScenario(t, history.WorkerdDriver{}, func(*scenario) {})
 }
 
 func TestNativeClientsKeepTheirGuaranteesThroughEdgeProcesses(t *testing.T) {
-	runEdgeScenario(t, history.NativeDriver{})
+	runEdgeScenario(t, history.NativeDriver{}, func(*scenario) {})
+}
+
+func TestExtensionsKeepTheirGuaranteesThroughEdgeProcesses(t *testing.T) {
+	runEdgeScenario(t, history.NativeDriver{}, (*scenario).enableExtensions)
 }
 
 // runEdgeScenario has two hosts, and half of their gets permit staleness. Each fault outlasts a token's confirmation.
-func runEdgeScenario(t *testing.T, driver history.Driver) {
+func runEdgeScenario(t *testing.T, driver history.Driver, prepare func(*scenario)) {
 	testcluster.RequireFullSuite(t)
 	const edgeFaultDuration = 2 * faultDuration
 	runScenarioWithDriver(t, driver, func(s *scenario) {
 		s.RequirePartitions()
+		prepare(s)
 		s.options.MaxReplyTime = 0 // An edge process repeats a request for up to 30 s.
 		edges, gateways, isNative := s.ListNodes(testcluster.Edge), s.ListNodes(testcluster.Gateway), driver.HasVersions()
 		var nativeEndpoints []string

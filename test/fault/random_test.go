@@ -29,9 +29,11 @@ func (s *scenario) startRangeMovesOf(tenants []string) {
 		// The workload starts a new prefix about every 10 s, and hot keys stay in the first ones.
 		prefix := fmt.Sprintf("p%05d/", random.IntN(1+random.IntN(1+int(s.recorder.GetTime()/(10*time.Second)))))
 		bounds := [][2]string{{"0", "8"}, {"8", "g"}}[random.IntN(2)]
-		return admin.MoveRangeRequest{
-			Tenant: tenants[random.IntN(len(tenants))], Start: prefix + bounds[0], End: prefix + bounds[1], GroupID: groupIDs[random.IntN(len(groupIDs))],
+		request := admin.MoveRangeRequest{Tenant: tenants[random.IntN(len(tenants))], GroupID: groupIDs[random.IntN(len(groupIDs))]}
+		if !s.recorder.HasAtomicWrites(request.Tenant) {
+			request.Start, request.End = prefix+bounds[0], prefix+bounds[1]
 		}
+		return request
 	})
 }
 

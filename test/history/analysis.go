@@ -54,7 +54,7 @@ type analysis struct {
 func analyzeHistory(history *History, options Options) *analysis {
 	a := &analysis{history: history, options: options, keys: map[tenantKey]*keyHistory{}, renewedKeys: groupRenewedKeys(history)}
 	for _, operation := range history.Operations {
-		if operation.Kind != KindList && operation.Kind != KindLocate && a.renewedKeys[tenantKey{operation.Tenant, operation.Key}] == nil {
+		if operation.Kind != KindList && operation.Kind != KindLocate && a.isRegister(operation.Tenant, operation.Key) {
 			a.getKey(operation.Tenant, operation.Key).addStep(operation)
 		}
 	}
@@ -65,6 +65,11 @@ func analyzeHistory(history *History, options Options) *analysis {
 	}
 	slices.SortFunc(a.sortedKeys, func(x, y *keyHistory) int { return compareKeys(x.tenantKey, y.tenantKey) })
 	return a
+}
+
+// isRegister is false for a key that has a checker of its own.
+func (a *analysis) isRegister(tenant, key string) bool {
+	return !isCounter(key) && a.renewedKeys[tenantKey{tenant, key}] == nil
 }
 
 func compareKeys(x, y tenantKey) int {
@@ -81,7 +86,7 @@ func (a *analysis) getKey(tenant, key string) *keyHistory {
 
 func (k *keyHistory) addStep(operation *Operation) {
 	result := operation.GetResult()
-	added := &step{operation, result.Outcome, result.Call, result.Return, result.Version, result.ValueHash, never, never}
+	added := &step{operation, result.Outcome, result.Call, operation.getVisibleBy(), result.Version, result.ValueHash, never, never}
 	if operation.Kind == KindPut {
 		added.valueHash = operation.Hash
 		k.puts[operation.Hash] = added
@@ -103,10 +108,10 @@ func (a *analysis) iterateObservations(yield func(observation) bool) {
 			entries = []*Entry{{operation.Key, result.Version, cmp.Or(result.ValueHash, result.ReportedHash)}}
 		}
 		for _, entry := range entries {
-			if a.renewedKeys[tenantKey{operation.Tenant, entry.Key}] != nil {
+			if !a.isRegister(operation.Tenant, entry.Key) {
 				continue
 			}
-			if !yield(observation{operation, a.getKey(operation.Tenant, entry.Key), result.Call, result.Return, entry.Hash, entry.Version}) {
+			if !yield(observation{operation, a.getKey(operation.Tenant, getMirroredKey(entry.Key)), result.Call, result.Return, entry.Hash, entry.Version}) {
 				return
 			}
 		}
@@ -119,7 +124,7 @@ func (a *analysis) resolveUnknownPuts() {
 	for observed := range a.iterateObservations {
 		put := observed.key.puts[observed.hash]
 		if put != nil && observed.end >= put.call && put.operation.GetResult().Outcome == OutcomeUnknown {
-			put.outcome, put.end, put.version = OutcomeOK, min(put.end, observed.end), cmp.Or(put.version, observed.version)
+			put.outcome, put.end, put.version = OutcomeOK, min(put.end, observed.operation.getVisibleBy()), cmp.Or(put.version, observed.version)
 		}
 	}
 }

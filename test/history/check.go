@@ -31,6 +31,10 @@ const (
 	PromiseScans Promise = "scans-complete"
 	// PromiseFeeds: a change feed has the last change of every key, in order, and none that did not happen.
 	PromiseFeeds Promise = "changes-complete"
+	// PromiseCounters: a counter is the sum of the increments that took effect, each once and in one order.
+	PromiseCounters Promise = "increments-exact"
+	// PromisePast: every get of one key and one past time has the same result.
+	PromisePast Promise = "past-is-stable"
 	// PromiseAtMostOnce: a write takes effect at most once, and a repeat gets the first result.
 	PromiseAtMostOnce Promise = "at-most-once"
 	// PromiseRefusals: a write that got 412, 429 or 503 has no effect.
@@ -122,6 +126,8 @@ func Check(history *History, options Options) Report {
 		{PromiseExpiry, analyzed.checkExpiry},
 		{PromiseScans, analyzed.checkScans},
 		{PromiseFeeds, analyzed.checkFeeds},
+		{PromiseCounters, analyzed.checkCounters},
+		{PromisePast, analyzed.checkPast},
 		{PromiseAtMostOnce, analyzed.checkAtMostOnce},
 		{PromiseRefusals, analyzed.checkRefusals},
 		{PromiseVersions, analyzed.checkVersions},

@@ -57,7 +57,7 @@ func (a *analysis) checkFeeds(verdict *Verdict) {
 			}
 		}
 		for key, changes := range check.changes {
-			verdict.expect(false, "the feed of %s/%s has key %q, which is outside it or was never written: %v", feed.Tenant, feed.Prefix, key, changes)
+			verdict.expect(feed.Prefix == "" && (isCounter(key) || isHotKey(key) && getMirroredKey(key) != key), "the feed of %s/%s has key %q, which is outside it or was never written: %v", feed.Tenant, feed.Prefix, key, changes)
 		}
 	}
 }

@@ -25,7 +25,10 @@ func (a *analysis) checkHostOrder(verdict *Verdict) {
 			if get.operation.CacheTTLSeconds == 0 {
 				continue
 			}
-			earlier := slices.DeleteFunc(slices.Clone(steps), func(s hostStep) bool { return s.endpoint != get.endpoint || s.returned >= get.sentAt })
+			earlier := slices.DeleteFunc(slices.Clone(steps), func(s hostStep) bool {
+				readsOtherMirror := !s.operation.isWrite() && s.operation.MirrorIndex != get.operation.MirrorIndex // The promise is per key.
+				return s.endpoint != get.endpoint || s.returned >= get.sentAt || readsOtherMirror
+			})
 			newer := a.findNewerStep(key, get, earlier)
 			verdict.expect(newer == nil, "%s\ngoes back behind\n%s", get.operation, newer)
 		}
@@ -37,7 +40,7 @@ func (k *keyHistory) listHostSteps() (steps []hostStep) {
 		result := current.operation.GetResult()
 		shown := k.puts[current.valueHash]
 		isAbsence := result.Outcome == OutcomeNotFound || result.Outcome == OutcomeOK && current.operation.Kind == KindDelete
-		if isAbsence || result.Outcome == OutcomeOK && shown != nil {
+		if current.operation.AsOf == 0 && (isAbsence || result.Outcome == OutcomeOK && shown != nil) {
 			steps = append(steps, hostStep{current, result.Endpoint, result.Call + current.operation.getStaleness(), result.Return, shown})
 		}
 	}

@@ -66,6 +66,12 @@ func (r *Request) getVariantName() string {
 	switch {
 	case r.BackupID != "":
 		return "restored"
+	case r.AsOf != 0:
+		return fmt.Sprintf("%s-as-of", r.Kind)
+	case r.IsAtomic:
+		return fmt.Sprintf("%s-atomic", r.Kind)
+	case r.IsReverse:
+		return "list-reverse"
 	case r.IsByHash:
 		return "put-by-hash"
 	case r.SourceKey != "":

@@ -25,15 +25,20 @@ func checkScanOrder(verdict *Verdict, pages []*Operation) []string {
 	for _, page := range pages {
 		result := page.GetResult()
 		verdict.expect(len(result.Entries) <= page.Limit, "a page has %d keys, limit is %d: %s", len(result.Entries), page.Limit, page)
-		verdict.expect(len(result.Entries) >= page.Limit || result.Cursor == "", "a page with a cursor has %d keys, expected %d: %s", len(result.Entries), page.Limit, page)
+		verdict.expect(len(result.Entries) >= page.Limit || result.Cursor == "" || page.HasValues, "a page with a cursor has %d keys, expected %d: %s", len(result.Entries), page.Limit, page)
 		for _, entry := range result.Entries {
-			verdict.expect(entry.Key > previousKey && strings.HasPrefix(entry.Key, page.Prefix),
-				"key %q after %q is repeated, out of order or outside the prefix: %s", entry.Key, previousKey, page)
+			isInOrder := previousKey == "" || entry.Key != previousKey && entry.Key < previousKey == page.IsReverse
+			verdict.expect(isInOrder && page.selectsKey(entry.Key),
+				"key %q after %q is repeated, out of order or outside the prefix and the bounds: %s", entry.Key, previousKey, page)
 			keys, previousKey = append(keys, entry.Key), entry.Key
 		}
 	}
 	slices.Sort(keys)
 	return keys
+}
+
+func (r *Request) selectsKey(key string) bool {
+	return strings.HasPrefix(key, r.Prefix) && key >= r.Start && (r.End == "" || key < r.End)
 }
 
 // checkScanCompleteness covers an unfinished scan as far as its last key.
@@ -43,10 +48,11 @@ func (a *analysis) checkScanCompleteness(verdict *Verdict, pages []*Operation, l
 		func(key *keyHistory, target tenantKey) int { return compareKeys(key.tenantKey, target) })
 	for _, key := range a.sortedKeys[index:] {
 		position, isListed := slices.BinarySearch(listedKeys, key.key)
-		if key.tenant != first.Tenant || !strings.HasPrefix(key.key, first.Prefix) || (position == len(listedKeys) && last.Cursor != "") {
+		if key.tenant != first.Tenant || !strings.HasPrefix(key.key, first.Prefix) {
 			return
 		}
-		if isListed {
+		isBeyondLastKey := first.IsReverse && position == 0 || !first.IsReverse && position == len(listedKeys)
+		if isListed || !first.selectsKey(key.key) || isBeyondLastKey && last.Cursor != "" {
 			continue
 		}
 		if put := a.findSurvivingPut(key, first.GetResult().Call, last.Return); put != nil {

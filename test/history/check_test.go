@@ -357,14 +357,15 @@ var plantedCases = []plantedCase{
 }
 
 func TestCheckCatchesPlantedViolations(t *testing.T) {
-	for _, planted := range plantedCases {
+	allCases := slices.Concat(plantedCases, plantedExtensionCases)
+	for _, planted := range allCases {
 		t.Run(planted.name, func(t *testing.T) {
 			report := Check(buildHistory(func(b *builder) { b.putKey("k", "a", 1); planted.addCase(b) }), GetDefaultOptions())
 			require.Contains(t, report.ListViolations(), planted.expected, report)
 		})
 	}
 	for _, verdict := range Check(new(History), GetDefaultOptions()) {
-		isCovered := slices.ContainsFunc(plantedCases, func(planted plantedCase) bool { return planted.expected == verdict.Promise })
+		isCovered := slices.ContainsFunc(allCases, func(planted plantedCase) bool { return planted.expected == verdict.Promise })
 		require.True(t, isCovered, "promise %s has no planted case", verdict.Promise)
 	}
 }

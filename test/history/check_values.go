@@ -127,7 +127,7 @@ func (a *analysis) checkAtMostOnce(verdict *Verdict) {
 		first := operation.GetResult()
 		for _, attempt := range operation.Attempts {
 			if (attempt.Outcome.isDefinite() || attempt.Status == http.StatusNotFound) && attempt.Return > first.Return {
-				verdict.expect(attempt.Outcome == first.Outcome && attempt.Version == first.Version, "a repeat got a different result: %s", operation)
+				verdict.expect(attempt.Outcome == first.Outcome && attempt.Version == first.Version && attempt.Number == first.Number, "a repeat got a different result: %s", operation)
 			}
 		}
 	}

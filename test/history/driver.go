@@ -148,6 +148,8 @@ func getHTTPMethod(kind Kind) string {
 		return http.MethodDelete
 	case KindRenew:
 		return http.MethodPatch
+	case KindIncrement:
+		return http.MethodPost
 	default:
 		return http.MethodGet
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strconv"
 	"strings"
 )
@@ -20,7 +21,10 @@ func (NativeDriver) EncodeRequest(request *Request, value []byte) HTTPRequest {
 	if request.Kind == KindList {
 		return HTTPRequest{Method: http.MethodGet, Target: "/v1/keys?" + encodeListQuery(request)}
 	}
-	encoded := HTTPRequest{getHTTPMethod(request.Kind), "/v1/keys/" + url.PathEscape(request.Key), http.Header{}, value}
+	if request.IsAtomic {
+		return encodeAtomicWrite(request, value)
+	}
+	encoded := HTTPRequest{getHTTPMethod(request.Kind), "/v1/keys/" + url.PathEscape(formatMirror(request.Key, request.MirrorIndex)), http.Header{}, value}
 	if request.Kind == KindPut && hasAttributes(request.Hash) && (request.SourceKey == "" || request.IsByHash) {
 		encoded.Header.Set("Content-Type", formatContentType(request.Hash))
 		encoded.Header.Set("X-Metadata", formatMetadata(request.Hash))
@@ -62,6 +66,12 @@ func encodeKeyQuery(request *Request) string {
 	if request.CacheTTLSeconds != 0 {
 		query.Set("cache_ttl", strconv.Itoa(request.CacheTTLSeconds))
 	}
+	if request.Increment != 0 {
+		query.Set("increment", fmt.Sprint(request.Increment))
+	}
+	if request.AsOf != 0 {
+		query.Set("as_of", fmt.Sprint(request.AsOf))
+	}
 	if request.IsByHash {
 		query.Set("from_hash", request.Hash.String())
 	} else if request.SourceKey != "" {
@@ -92,6 +102,13 @@ func encodeListQuery(request *Request) string {
 	if request.Cursor != "" {
 		query.Set("cursor", request.Cursor)
 	}
+	for name, value := range map[string]any{
+		"as_of": request.AsOf, "start": request.Start, "end": request.End, "reverse": request.IsReverse, "values": request.HasValues,
+	} {
+		if !reflect.ValueOf(value).IsZero() {
+			query.Set(name, fmt.Sprint(value))
+		}
+	}
 	return query.Encode()
 }
 
@@ -100,11 +117,22 @@ type nativeHead struct {
 	Version  uint64   `json:"version,string"`
 	Hash     Hash     `json:"hash"`
 	Metadata metadata `json:"metadata"`
+	Size     int      `json:"size"`
+	Value    []byte   `json:"value"`
+}
+
+// checkValue takes an entry of a list with values.
+func (h nativeHead) checkValue() error {
+	const maxListedValueSize = 32 << 10
+	if h.Size <= maxListedValueSize && SumValue(h.Value) != h.Hash {
+		return fmt.Errorf("key %q is listed with %d bytes of hash %s, expected %s", h.Key, len(h.Value), SumValue(h.Value), h.Hash)
+	}
+	return nil
 }
 
 func (h nativeHead) checkMetadata() error {
 	var expected metadata
-	if hasAttributes(h.Hash) {
+	if hasAttributes(h.Hash) && !isCounter(h.Key) {
 		expected.Hash = h.Hash
 	}
 	if h.Metadata != expected {
@@ -116,12 +144,20 @@ func (h nativeHead) checkMetadata() error {
 // DecodeReply implements Driver.
 func (NativeDriver) DecodeReply(request *Request, header http.Header, body []byte, reply *Reply) (err error) {
 	switch request.Kind {
+	case KindIncrement:
+		var result struct {
+			Value   int64  `json:"value"`
+			Version uint64 `json:"version,string"`
+		}
+		err = json.Unmarshal(body, &result)
+		reply.Number, reply.Version = result.Value, result.Version
+		return err
 	case KindPut, KindRenew:
 		var head nativeHead
 		if err := json.Unmarshal(body, &head); err != nil {
 			return fmt.Errorf("put reply %.200q: %w", body, err)
 		}
-		if isUpload := request.Kind == KindPut && request.SourceKey == ""; head.Version == 0 || (isUpload && head.Hash == Hash{}) {
+		if isUpload := request.Kind == KindPut && request.SourceKey == "" && !request.IsAtomic; head.Version == 0 || (isUpload && head.Hash == Hash{}) {
 			return fmt.Errorf("put reply %.200q lacks version or hash", body)
 		}
 		reply.Version, reply.ReportedHash = head.Version, head.Hash
@@ -139,6 +175,10 @@ func (NativeDriver) DecodeReply(request *Request, header http.Header, body []byt
 		if request.Form != "" {
 			reply.ValueHash = reply.ReportedHash
 		}
+		if isCounter(request.Key) {
+			reply.Number, err = strconv.ParseInt(string(body), 10, 64)
+			return err
+		}
 		return checkAttributes(header, reply.ReportedHash)
 	case KindList:
 		var page struct {
@@ -151,6 +191,9 @@ func (NativeDriver) DecodeReply(request *Request, header http.Header, body []byt
 		reply.Cursor = page.Cursor
 		for _, head := range page.Keys {
 			if err := head.checkMetadata(); err != nil {
+				return err
+			}
+			if err := head.checkValue(); err != nil && request.HasValues {
 				return err
 			}
 			reply.Entries = append(reply.Entries, &Entry{head.Key, head.Version, head.Hash})

@@ -18,6 +18,9 @@ import (
 // never is the return time of a write whose outcome stays unknown.
 const never = time.Duration(math.MaxInt64)
 
+// pastTolerance bounds the error of the time at which a history records a write.
+const pastTolerance = 100 * time.Millisecond
+
 // Hash is a BLAKE3-256 digest. The zero value means that a reply had none.
 type Hash [32]byte
 
@@ -48,8 +51,10 @@ const (
 	KindGet    Kind = "get"
 	KindDelete Kind = "delete"
 	KindList   Kind = "list"
-	KindLocate Kind = "locate"
-	KindRenew  Kind = "renew"
+	// KindIncrement adds Request.Increment to a counter.
+	KindIncrement Kind = "increment"
+	KindLocate    Kind = "locate"
+	KindRenew     Kind = "renew"
 )
 
 // Form is a variant of a get or delete. The zero value is the whole value of one key.
@@ -110,6 +115,18 @@ type Request struct {
 	// SourceKey makes a put a copy of that key, which has the value of Hash. IsByHash sends Hash in place of SourceKey.
 	SourceKey string `json:",omitzero"`
 	IsByHash  bool   `json:",omitzero"`
+	// Increment has one bit, which no other increment of the key has.
+	Increment int64 `json:",omitzero"`
+	// IsAtomic writes the key's mirrors too. MirrorIndex selects the one that is read or checked.
+	IsAtomic    bool `json:",omitzero"`
+	MirrorIndex int  `json:",omitzero"`
+	IsScoped    bool `json:",omitzero"`
+	// AsOf is the Unix time that a get or list reads, and AsOfTime that time in the history.
+	AsOf     int64         `json:",omitzero"`
+	AsOfTime time.Duration `json:",omitzero"`
+	// These are the options of a list. End is excluded.
+	Start, End           string `json:",omitzero"`
+	IsReverse, HasValues bool   `json:",omitzero"`
 	// BackupID marks a get whose reply came from a restore of that backup. Its attempt has the times of the backup, and no version.
 	BackupID string `json:",omitzero"`
 	// ScanID joins the pages of one scan.
@@ -136,6 +153,8 @@ type Reply struct {
 	Outcome Outcome
 	Status  int    `json:",omitzero"`
 	Version uint64 `json:",omitzero"`
+	// Number is the value of a counter.
+	Number int64 `json:",omitzero"`
 	// ReportedHash is the hash that the server stated; ValueHash is that of the bytes received.
 	// A partial get copies ReportedHash to ValueHash, and has the hash of its range in RangeHash.
 	ReportedHash Hash     `json:",omitzero"`
@@ -196,15 +215,20 @@ type History struct {
 }
 
 func (r *Request) isWrite() bool {
-	return r.Kind == KindPut || r.Kind == KindDelete || r.Kind == KindRenew
+	return r.Kind == KindPut || r.Kind == KindDelete || r.Kind == KindRenew || r.Kind == KindIncrement
 }
 
 func (r *Request) getStaleness() time.Duration { return time.Duration(r.CacheTTLSeconds) * time.Second }
 
 // GetResult merges the attempts. A write lasts from its first attempt to its first definite reply. A read is its last
-// attempt, and starts earlier by the staleness that it permits, so that every check also verifies that bound.
+// attempt, and starts earlier by the staleness that it permits, so that every check also verifies that bound. A read of
+// the past has the time that it names.
 func (o *Operation) GetResult() Attempt {
 	result := o.Attempts[len(o.Attempts)-1]
+	if o.AsOf != 0 {
+		result.Call, result.Return = o.AsOfTime-pastTolerance, min(result.Return, o.AsOfTime+pastTolerance)
+		return result
+	}
 	if !o.isWrite() {
 		result.Call -= o.getStaleness()
 		return result
@@ -223,6 +247,15 @@ func (o *Operation) GetResult() Attempt {
 	return result
 }
 
+// getVisibleBy returns a time by which every read had to show the result's state. For a read of the past that is its true
+// return, because a write has the time of its proposal, and other reads see it only from its commit on.
+func (o *Operation) getVisibleBy() time.Duration {
+	if o.AsOf != 0 {
+		return o.Attempts[len(o.Attempts)-1].Return
+	}
+	return o.GetResult().Return
+}
+
 // String describes the operation on one line.
 func (o *Operation) String() string {
 	var text strings.Builder
@@ -237,6 +270,13 @@ func (o *Operation) String() string {
 	appendIf(o.Range != "", " %s", o.Range)
 	appendIf(o.SourceKey != "", " source=%s", o.SourceKey)
 	appendIf(o.IsByHash, " by-hash=%t", true)
+	appendIf(o.Increment != 0, " increment=%#x", o.Increment)
+	appendIf(o.IsAtomic, " atomic=%t", true)
+	appendIf(o.MirrorIndex != 0, " mirror=%d", o.MirrorIndex)
+	appendIf(o.IsScoped, " scoped=%t", true)
+	appendIf(o.AsOf != 0, " as-of=%.3fs", o.AsOfTime.Seconds())
+	appendIf(o.End != "", " bounds=%q", []string{o.Start, o.End})
+	appendIf(o.IsReverse, " reverse=%t", true)
 	appendIf(o.BackupID != "", " backup=%s", o.BackupID)
 	appendIf(o.TTLSeconds != 0, " ttl=%d", o.TTLSeconds)
 	appendIf(o.CacheTTLSeconds != 0, " cache-ttl=%d", o.CacheTTLSeconds)
@@ -249,6 +289,7 @@ func (o *Operation) String() string {
 			attempt.Endpoint, attempt.Status, attempt.Outcome)
 		appendIf(attempt.Version != 0, " version=%d", attempt.Version)
 		appendIf(attempt.ValueHash != Hash{}, " hash=%.8s", attempt.ValueHash)
+		appendIf(attempt.Number != 0, " number=%#x", attempt.Number)
 		appendIf(attempt.Copies != nil, " copies=%v", attempt.Copies)
 		appendIf(attempt.Error != "", " %s", attempt.Error)
 		text.WriteString("]")

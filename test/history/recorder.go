@@ -18,6 +18,8 @@ type Recorder struct {
 	start   time.Time
 	tenants []string
 	tokens  map[string]string
+	// extensions is nil before EnableExtensions.
+	extensions map[string]*tenantExtensions
 
 	mutex     sync.Mutex
 	endpoints []string
@@ -149,7 +151,10 @@ func (r *Recorder) encodeRequest(request *Request, value []byte) (_ HTTPRequest,
 	if request.Kind == KindLocate {
 		return encodeLocate(request), r.admin.Token, func(_ http.Header, body []byte, reply *Reply) error { return decodeLocate(body, reply) }
 	}
-	return r.driver.EncodeRequest(request, value), r.tokens[request.Tenant], func(header http.Header, body []byte, reply *Reply) error {
+	if token = r.tokens[request.Tenant]; request.IsScoped {
+		token = r.extensions[request.Tenant].scopedToken
+	}
+	return r.driver.EncodeRequest(request, value), token, func(header http.Header, body []byte, reply *Reply) error {
 		return r.driver.DecodeReply(request, header, body, reply)
 	}
 }

@@ -29,6 +29,10 @@ func (t *task) runTask(ctx context.Context) {
 		t.runNativeTask(ctx)
 		return
 	}
+	if t.getExtensions() != nil && t.random.IntN(4) == 0 {
+		t.runExtensionTask(ctx)
+		return
+	}
 	switch percentile := t.random.IntN(100); {
 	case percentile < 55:
 		t.accessHotKey(ctx)
@@ -55,18 +59,21 @@ func (t *task) makeUniqueValue() []byte {
 
 func (t *task) getKey(key string) Attempt {
 	request := Request{Kind: KindGet, Tenant: t.tenant.name, Key: key}
-	if t.workload.HasPartialGets && t.random.IntN(4) == 0 {
+	if t.workload.HasPartialGets && !isCounter(key) && t.random.IntN(4) == 0 {
 		request.Form = []Form{FormHead, FormSuffix}[t.random.IntN(2)]
 	} else if t.workload.CachedGetPercent > 0 && !t.needsLatest && t.random.IntN(100) < t.workload.CachedGetPercent {
 		request.CacheTTLSeconds = []int{1, 2, 60}[t.random.IntN(3)]
 	}
-	return t.recorder.Send("", request, nil).GetResult()
+	return t.recorder.Send("", t.addRoute(request), nil).GetResult()
 }
 
 // writeKey sends half of the writes once. The others carry an idempotency key and are repeated until
 // they have a definite reply, and some of those once more.
 func (t *task) writeKey(ctx context.Context, request Request, value []byte) Attempt {
 	request.Tenant = t.tenant.name
+	if request = t.addRoute(request); request.IsAtomic {
+		value = value[:min(len(value), maxAtomicValueSize)]
+	}
 	if t.workload.HasPartialGets && request.Kind == KindPut {
 		request.SuffixHash = SumValue(value[suffixOffset:])
 	}

@@ -48,7 +48,7 @@ func (t *task) copyValue(ctx context.Context) {
 		time.AfterFunc(time.Duration(t.random.Int64N(int64(5*time.Millisecond))), deleteSource)
 	}
 	request := Request{Kind: KindPut, SourceKey: source, IsByHash: t.random.IntN(2) == 0}
-	if t.random.IntN(2) == 0 {
+	if t.random.IntN(2) == 0 || t.recorder.HasAtomicWrites(t.tenant.name) {
 		request.Key = t.tenant.createKey(t.random, "copy")
 		t.writeKey(ctx, request, value)
 		t.tenant.addWriteOnceKey(request.Key)

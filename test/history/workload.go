@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -50,10 +51,11 @@ type tenantState struct {
 	name  string
 	mutex sync.Mutex
 	// keyCount counts the keys created; writeOnceKeys are those that later tasks read or delete.
-	keyCount      int
-	writeOnceKeys []string
-	hotKeys       [hotKeysPerTenant]*hotKey
-	streamKeys    [streamKeysPerTenant]atomic.Pointer[streamKey]
+	keyCount       int
+	writeOnceKeys  []string
+	hotKeys        [hotKeysPerTenant]*hotKey
+	incrementCount atomic.Int64
+	streamKeys     [streamKeysPerTenant]atomic.Pointer[streamKey]
 }
 
 type hotKey struct {
@@ -135,7 +137,11 @@ func (w *Workload) makeValueByID(valueID uint64) []byte {
 	return MakeValue(w.seed, valueID, size)
 }
 
-func formatPrefix(keyIndex int) string { return fmt.Sprintf("p%05d/", keyIndex/keysPerPrefix) }
+func formatPrefix(keyIndex int) string {
+	return fmt.Sprintf("%s%05d/", workloadPrefix, keyIndex/keysPerPrefix)
+}
+
+func isHotKey(key string) bool { return strings.Contains(key, "-hot-") }
 
 // createKeyLocked puts a random part first, so that new keys appear before and after a scan's cursor.
 func (s *tenantState) createKeyLocked(random *rand.Rand, purpose string) string {
@@ -167,7 +173,7 @@ func (s *tenantState) chooseWriteOnceKey(random *rand.Rand) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.writeOnceKeys) == 0 {
-		return "unwritten"
+		return workloadPrefix + "-unwritten"
 	}
 	return s.writeOnceKeys[chooseRecentIndex(random, len(s.writeOnceKeys))]
 }

@@ -25,6 +25,7 @@ type settings struct {
 	duration, recoveryTimeout       time.Duration
 	tenantCount, tasksPerSecond     int
 	wideSizePercent                 int
+	hasExtensions                   bool
 	seed                            uint64
 	options                         history.Options
 }
@@ -41,6 +42,7 @@ func parseFlags() settings {
 	flag.IntVar(&s.tenantCount, "tenants", 8, "number of tenants to create")
 	flag.IntVar(&s.tasksPerSecond, "rate", 400, "tasks per second; a task is about 1.6 requests")
 	flag.IntVar(&s.wideSizePercent, "wide-size-percent", 0, "additional share of values with sizes from 2 KiB to 8 MiB, 1 MiB on average")
+	flag.BoolVar(&s.hasExtensions, "extensions", false, "add increments, atomic writes, as_of, scoped tokens and list options; needs the cluster's wall clock")
 	flag.Uint64Var(&s.seed, "seed", 1, "seed of the tasks and values")
 	flag.DurationVar(&s.options.ClockTolerance, "clock-tolerance", s.options.ClockTolerance, "how far from its due time a value may expire")
 	flag.DurationVar(&s.options.MaxReplyTime, "max-reply-time", s.options.MaxReplyTime, "bound on each request; 0 if gateways are paused or cut off from this machine")
@@ -89,6 +91,8 @@ func obtainHistory(s settings) (*history.History, error) {
 		return nil, errors.New("-endpoints and -admin-token are required")
 	case s.backup.repository != "" && !driver.HasVersions():
 		return nil, fmt.Errorf("-protocol is %q, expected native, batch or stream with -backup-repository", s.protocol)
+	case s.hasExtensions && (s.protocol != "native" && s.protocol != "stream" || s.backup.repository != ""):
+		return nil, errors.New("-extensions needs -protocol native or stream, and no -backup-repository")
 	case s.tenantCount < 1 || s.tasksPerSecond < 1:
 		return nil, fmt.Errorf("-tenants is %d and -rate is %d, expected at least 1 each", s.tenantCount, s.tasksPerSecond)
 	}
@@ -104,6 +108,9 @@ func recordHistory(s settings, driver history.Driver) (*history.History, error) 
 	defer cancelSetup()
 	admin := history.Admin{HTTPClient: history.NewHTTPClient(), Endpoints: strings.Split(s.endpoints, ","), Token: s.adminToken}
 	recorder, err := history.NewRecorder(setupContext, admin, driver, s.tenantCount)
+	if err == nil && s.hasExtensions {
+		err = recorder.EnableExtensions(setupContext)
+	}
 	if err != nil {
 		return nil, err
 	}
