@@ -1,7 +1,5 @@
 package clustermap
 
-import "strings"
-
 // TokenSecretSize is the size of the secret that signs scoped tokens.
 const TokenSecretSize = 32
 
@@ -29,9 +27,9 @@ type Scope struct {
 }
 
 // CoversKeys reports whether the scope has key, or with isPrefix every key that starts with it.
-func (s *Scope) CoversKeys(key string, isPrefix bool) bool {
+func (s *Scope) CoversKeys(key []byte, isPrefix bool) bool {
 	if s.IsPrefix {
-		return strings.HasPrefix(key, s.Key)
+		return len(key) >= len(s.Key) && string(key[:len(s.Key)]) == s.Key
 	}
-	return !isPrefix && key == s.Key
+	return !isPrefix && string(key) == s.Key
 }

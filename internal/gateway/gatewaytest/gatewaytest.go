@@ -41,7 +41,7 @@ const (
 var Value = bytes.Repeat([]byte("0123456789"), 6_000)
 
 // Start returns a gateway that knows Tenants. Every key exists, and its head has its index key as metadata.
-func Start(t *testing.T) *gateway.Gateway {
+func Start(t testing.TB) *gateway.Gateway {
 	t.Helper()
 	authority, err := credentials.NewAuthority(nil)
 	require.NoError(t, err)
@@ -68,7 +68,7 @@ func Start(t *testing.T) *gateway.Gateway {
 	core, err := gateway.Start(base, gateway.Options{})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
-		operation := core.Begin(base.Loop.AdoptGoroutine(), promptInput{}, time.Now())
+		operation := core.Begin(base.Loop.AdoptGoroutine(), PromptInput{}, time.Now())
 		defer operation.Close()
 		_, err := operation.ReadTenants()
 		return err == nil
@@ -76,19 +76,23 @@ func Start(t *testing.T) *gateway.Gateway {
 	return core
 }
 
-type promptInput struct{}
+// PromptInput is a connection whose request has just arrived.
+type PromptInput struct{}
 
-func (promptInput) IsDisconnected(eventloop.Waker) bool { return false }
+// IsDisconnected implements inflight.Input.
+func (PromptInput) IsDisconnected(eventloop.Waker) bool { return false }
 
-func (promptInput) IsBatched() bool { return false }
+// IsBatched implements inflight.Input.
+func (PromptInput) IsBatched() bool { return false }
 
-func (promptInput) GetArrivalTime() time.Time { return time.Now() }
+// GetArrivalTime implements inflight.Input.
+func (PromptInput) GetArrivalTime() time.Time { return time.Now() }
 
 func watchTenants(ctx context.Context, _ *rpc.Incoming, request *wire.WatchTenantsRequest) (*wire.WatchTenantsResponse, error) {
 	if request.KnownVersion > 0 {
 		pace.Sleep(ctx, time.Duration(request.WaitMs)*time.Millisecond)
 	}
-	delta := &wire.TenantDelta{Version: 1}
+	delta := &wire.TenantDelta{Version: 1, TokenSecret: bytes.Repeat([]byte{1}, clustermap.TokenSecretSize)}
 	for index, name := range Tenants {
 		hash := clustermap.HashToken([]byte(name))
 		delta.Tenants = append(delta.Tenants, &wire.Tenant{Id: uint64(index + 1), Name: name, ModifiedVersion: 1, Tokens: []*wire.Token{{Id: name, Hash: hash[:]}}})

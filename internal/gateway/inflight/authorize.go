@@ -65,7 +65,7 @@ func (r *Request) AuthorizePrefix(actions Action, prefix []byte) error {
 
 func (r *Request) authorizeKeys(actions Action, key []byte, isPrefix bool) error {
 	scope := r.grant.Scope
-	if err := r.AuthorizeAction(actions); err != nil || scope == nil || scope.CoversKeys(string(key), isPrefix) {
+	if err := r.AuthorizeAction(actions); err != nil || scope == nil || scope.CoversKeys(key, isPrefix) {
 		return err
 	}
 	nouns := map[bool]string{false: "key", true: "prefix"}
