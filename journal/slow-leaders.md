@@ -70,8 +70,28 @@ Percent of a core per control node, alternately, with 6 nodes, 4 groups and 19-2
 
 The cost is a constant 0.25% of a core. Under load it is within the noise.
 
+## The only busy voter
+
+In [the runs at full density](large-runs.md), four handovers were wrong. Three leaders were 13 or 14 ms late against 0 ms, with 1.3 of 3 cores in use, and one was 41 ms late 2.8 s after a pause of 20 s.
+The successors had cold caches, and refusals went on for 100 s. The rule for busy processes missed them: it needed 60% of `GOMAXPROCS`, which was 16 on 3 cores in three of the cases, and a leader that waits for its disk never gets there.
+
+| option | verdict |
+|---|---|
+| A margin that grows with the CPU use | Not built. A throttled leader's delay is 30 to 40 ms, so any margin that covers load hides that too. |
+| Subtract the lateness of the node's own timers | Not built. Go runs due timers before each goroutine, but polls sockets only when none is runnable, or every 10 ms. So load delays probes, and hardly timers (from the runtime's design, not measured). |
+| **From a quarter of a core on, a delay counts only with evidence of another cause** | Late timers show CPU theft. Round trips 150 ms above the median show retransmissions, whereas a queue raises the median. Either must account for a third of the delay. |
+
+- **A wrong guess:** that the probes' timer shows all theft. With stops for 130 of 230 ms, each tick came at a resumption and set that timer within the next 100 ms, so it was never late. The ticks' lateness now counts too.
+- Evidence lasts 2 s. That alone did not fix the case above, and stays because a link has few samples.
+- A pause's own sample gave 2 of the 2.5 s of evidence. The 2 s after a pause of 2 s or more now give none.
+
+In virtual time, with 1.3 of 3 cores in use, the five slowdowns above hand over as fast as before. Queues of up to 40 and 120 ms cause no handover; without the rule they did, with 3 and 5 voters.
+**This was not run again on separate machines.**
+
 ## Limits
 
 - After the handover, gateways still ask the throttled node for its term, so the median get stays at 40 ms. `slow_leader_delays_all_groups` passes only with `fsync`, until term checks are hedged.
 - A constant delay looks like distance. A slow apply is not measured, and hands over only after a stall of 3 s.
 - A few percent of packet loss can stay below the margin.
+- A loaded leader keeps its role under jitter or packet loss that causes no retransmission timeout.
+- A leader whose own reads slow its syncs still hands over.

@@ -30,10 +30,10 @@ type taskCanceler interface {
 	Cancel()
 }
 
-// coreTimer is an optional extension of Runtime.
-type coreTimer interface {
-	// ReadCoreTime returns the CPU time of the process, divided by the number of cores that it may use.
-	ReadCoreTime() time.Duration
+// cpuTimer is an optional extension of Runtime.
+type cpuTimer interface {
+	// ReadCPUTime returns the CPU time of the process, and the number of cores that it may use.
+	ReadCPUTime() (cpuTime time.Duration, coreCount int)
 }
 
 // SystemRuntime runs each task on its own goroutine.
@@ -42,11 +42,11 @@ type SystemRuntime struct{}
 // Now returns time.Now.
 func (SystemRuntime) Now() time.Time { return time.Now() }
 
-// ReadCoreTime implements coreTimer.
-func (SystemRuntime) ReadCoreTime() time.Duration {
+// ReadCPUTime implements cpuTimer.
+func (SystemRuntime) ReadCPUTime() (cpuTime time.Duration, coreCount int) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano()+usage.Stime.Nano()) / time.Duration(runtime.GOMAXPROCS(0))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 }
 
 // NewTask starts the task's goroutine.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -9,20 +10,18 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus/slowness"
 )
 
-const (
-	// A process is busy if it has used busyUtilization of its cores in the last utilizationInterval.
-	busyUtilization     = 0.6
-	utilizationInterval = time.Second
-)
+// loadInterval is the time over which the process's CPU use is averaged.
+const loadInterval = time.Second
 
 // slownessState connects a slowness.Monitor to the host. It is guarded by Host.mutex.
 type slownessState struct {
 	slowness.Monitor
 	random     *rand.Rand
 	probeDueAt time.Time // zero unless the probe task is scheduled
+	tickDueAt  time.Time
 
-	isBusy     bool
-	coreTime   time.Duration // the result of coreTimer.ReadCoreTime at measuredAt
+	load       slowness.Load
+	cpuTime    time.Duration // the result of cpuTimer.ReadCPUTime at measuredAt
 	measuredAt time.Time
 }
 
@@ -39,13 +38,15 @@ func (h *Host) tickSlowness() {
 		return
 	}
 	s, now := &h.slowness, h.options.Runtime.Now()
-	if timer, ok := h.options.Runtime.(coreTimer); ok && now.Sub(s.measuredAt) >= utilizationInterval {
-		coreTime := timer.ReadCoreTime()
-		s.isBusy = (coreTime - s.coreTime).Seconds() >= busyUtilization*now.Sub(s.measuredAt).Seconds()
-		s.coreTime, s.measuredAt = coreTime, now
+	if timer, ok := h.options.Runtime.(cpuTimer); ok && now.Sub(s.measuredAt) >= loadInterval {
+		cpuTime, coreCount := timer.ReadCPUTime()
+		s.load = slowness.Load{UsedCores: (cpuTime - s.cpuTime).Seconds() / now.Sub(s.measuredAt).Seconds(), CoreCount: coreCount}
+		s.cpuTime, s.measuredAt = cpuTime, now
 	}
+	s.RecordTick(cmp.Or(s.tickDueAt, now), now)
+	s.tickDueAt = h.nextTick
 	previousCause := s.GetCause()
-	s.Evaluate(now, s.isBusy)
+	s.Evaluate(now, s.load)
 	if cause := s.GetCause(); cause != "" && previousCause == "" {
 		h.options.Logger.Warn("avoiding leadership, because this node is slow", "cause", cause)
 	}

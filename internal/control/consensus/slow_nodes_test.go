@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"testing/cryptotest"
@@ -20,27 +21,29 @@ type unevenCluster struct {
 	simulator  *consensustest.Simulator
 	random     *rand.Rand
 	isAffected func(nodeID uint32) bool
-	leader     uint32 // at the start
-	isBusy     bool   // every process uses all of its cores
+	leader     uint32  // at the start
+	usedCores  float64 // of each process's simulatedCoreCount
 }
 
 type meteredRuntime struct {
 	consensus.Runtime
 	cluster *unevenCluster
+	cpuTime time.Duration
+	readAt  time.Time
 }
 
-func (r meteredRuntime) ReadCoreTime() time.Duration {
-	if r.cluster.isBusy {
-		return time.Duration(r.Now().UnixNano())
-	}
-	return 0
+const simulatedCoreCount = 3
+
+func (r *meteredRuntime) ReadCPUTime() (cpuTime time.Duration, coreCount int) {
+	r.cpuTime, r.readAt = r.cpuTime+time.Duration(r.cluster.usedCores*float64(min(r.Now().Sub(r.readAt), time.Hour))), r.Now()
+	return r.cpuTime, simulatedCoreCount
 }
 
 func newUnevenCluster(t *testing.T, voterCount int) *unevenCluster {
 	cryptotest.SetGlobalRandom(t, 1)
 	c := &unevenCluster{simulator: consensustest.NewSimulator(), random: rand.New(rand.NewPCG(1, 1))}
 	c.cluster = newCluster(t, c.simulator, voterCount, 1, func(options *consensus.Options) {
-		options.Runtime = meteredRuntime{options.Runtime, c}
+		options.Runtime = &meteredRuntime{Runtime: options.Runtime, cluster: c}
 	})
 	c.runLoad(3*time.Second, nil)
 	c.leader = c.waitForLeader(testGroup)
@@ -140,6 +143,16 @@ func addDistance(delay time.Duration) slowdown {
 	return delayFrames(func(random *rand.Rand) time.Duration { return delay + time.Duration(random.Int64N(int64(delay/4))) })
 }
 
+// queueBehindRequests delays the frames of a node that uses under half of its cores.
+func queueBehindRequests(maxDelay time.Duration) slowdown {
+	return func(c *unevenCluster) {
+		c.usedCores = 1.3
+		delayFrames(func(random *rand.Rand) time.Duration {
+			return time.Duration(float64(maxDelay) * math.Pow(random.Float64(), 3))
+		})(c)
+	}
+}
+
 // holdProbes is a Simulator.TaskDelay for tests that count the frames of Raft.
 func holdProbes(_ uint32, name string) time.Duration {
 	if name == "probe" {
@@ -183,6 +196,15 @@ func TestSlowLeaderHandsOverUntilItHasRecovered(t *testing.T) {
 	})
 }
 
+func TestLoadedLeaderHandsOverForAnExternalCause(t *testing.T) {
+	runWithEachSlowdown(t, slowdowns, func(t *testing.T, c *unevenCluster) {
+		c.usedCores = 1.3
+		start := c.simulator.Now()
+		require.True(t, c.runLoad(5*time.Second, func() bool { leader := c.findLeader(testGroup); return leader != 0 && leader != c.leader }))
+		t.Logf("handover after %s", c.simulator.Now().Sub(start))
+	})
+}
+
 func TestCommonSlownessCausesNoHandover(t *testing.T) {
 	runWithEachSlowdown(t, slowdowns, func(t *testing.T, c *unevenCluster) {
 		c.isAffected = func(uint32) bool { return true }
@@ -202,9 +224,19 @@ func TestLeaderIsNotSlowForAnotherCause(t *testing.T) {
 		"distant_leader":   addDistance(75 * time.Millisecond),
 		"distant_follower": onFollower(addDistance(75 * time.Millisecond)),
 		"rare_stalls":      stopPeriodically(300*time.Millisecond, 5*time.Second),
-		"own_load": func(c *unevenCluster) {
-			c.isBusy = true
+		"saturated_cores": func(c *unevenCluster) {
+			c.usedCores = simulatedCoreCount
 			slowdowns["cpu_80_of_100ms"](c)
+		},
+		"short_request_queue": queueBehindRequests(40 * time.Millisecond),
+		"long_request_queue":  queueBehindRequests(120 * time.Millisecond),
+		"pause_with_backlog": func(c *unevenCluster) {
+			for _, nodeID := range c.listRunning() {
+				c.simulator.Pause(nodeID, 20*time.Second)
+			}
+			c.simulator.RunFor(20 * time.Second)
+			losePackets(0.4)(c)
+			c.simulator.After(0, 1500*time.Millisecond, func() { c.isAffected = func(uint32) bool { return false } })
 		},
 		"one_lossy_link": func(c *unevenCluster) {
 			losePackets(0.3)(c)

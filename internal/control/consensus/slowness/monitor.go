@@ -20,8 +20,6 @@ const (
 	slownessFactor = 4
 	delayMargin    = 10 * time.Millisecond
 	syncMargin     = 20 * time.Millisecond
-	// busyFactor widens the margins of a process that uses most of its cores. Its load would follow its leadership.
-	busyFactor = 5
 
 	// minEvidence exceeds sampleLifetime, so that no single stall, and no change of distance, suffices.
 	minEvidence = 2500 * time.Millisecond
@@ -44,13 +42,16 @@ type Monitor struct {
 	peers    map[uint32]*peer
 	syncs    sampleWindow
 	wakeups  sampleWindow // how late SendProbes was called
+	ticks    sampleWindow // how late RecordTick was called
 	probedAt time.Time
 
-	evaluatedAt time.Time
-	evidence    time.Duration // grows while the node is slow, and shrinks otherwise
-	cause       string        // set from when evidence is full until it is used up
-	slowAt      time.Time     // the last evaluation with a cause
-	penalty     time.Duration
+	evaluatedAt     time.Time
+	resumedAt       time.Time     // after a pause of this process that outlasted its samples
+	externalCauseAt time.Time     // when a delay last had another cause than this process's load
+	evidence        time.Duration // grows while the node is slow, and shrinks otherwise
+	cause           string        // set from when evidence is full until it is used up
+	slowAt          time.Time     // the last evaluation with a cause
+	penalty         time.Duration
 }
 
 type peer struct {
@@ -136,9 +137,14 @@ func (m *Monitor) buildProbe(receiverID uint32, sequence uint64, now time.Time) 
 }
 
 // Evaluate compares this node with its peers. Call it several times per second.
-func (m *Monitor) Evaluate(now time.Time, isBusy bool) {
-	step, cause := min(now.Sub(m.evaluatedAt), maxEvidenceStep), m.findCause(now, isBusy)
-	if cause == "" {
+func (m *Monitor) Evaluate(now time.Time, load Load) {
+	if now.Sub(m.evaluatedAt) >= sampleLifetime && !m.evaluatedAt.IsZero() {
+		m.resumedAt = now
+	}
+	step, cause := min(now.Sub(m.evaluatedAt), maxEvidenceStep), m.findCause(now, load)
+	if now.Sub(m.resumedAt) < sampleLifetime { // The samples show the pause and its backlog.
+		step = 0
+	} else if cause == "" {
 		step = -step
 	}
 	m.evaluatedAt, m.evidence = now, min(max(m.evidence+step, 0), minEvidence)
@@ -156,7 +162,7 @@ func (m *Monitor) Evaluate(now time.Time, isBusy bool) {
 	}
 }
 
-func (m *Monitor) findCause(now time.Time, isBusy bool) string {
+func (m *Monitor) findCause(now time.Time, load Load) string {
 	var ownDelays, otherDelays, otherSyncs []time.Duration
 	for _, p := range m.peers {
 		if !p.isResponsive(now) {
@@ -170,14 +176,11 @@ func (m *Monitor) findCause(now time.Time, isBusy bool) string {
 		}
 	}
 	isFarAbove := func(own, other, margin time.Duration) bool {
-		if isBusy {
-			margin *= busyFactor
-		}
-		return other != 0 && own > slownessFactor*other+margin
+		return other != 0 && own > slownessFactor*other+load.widenMargin(margin)
 	}
 	// One peer's report does not tell which end of its link is at fault.
 	own, other := computeTrimmedMean(ownDelays), computeTrimmedMean(otherDelays)
-	if len(ownDelays) > 1 && isFarAbove(own, other, delayMargin) {
+	if len(ownDelays) > 1 && isFarAbove(own, other, delayMargin) && !m.isCausedByLoad(own, load, now) {
 		return describeCause("its answers are delayed by", own, other, "CPU and packet loss")
 	}
 	own, other = m.syncs.computeMedian(now), computeTrimmedMean(otherSyncs)

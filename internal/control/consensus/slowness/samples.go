@@ -57,6 +57,17 @@ func (w sampleWindow) computeDelay(now time.Time) time.Duration {
 	return max(sum/time.Duration(len(latencies)), 1)
 }
 
+// computeRetransmissionDelay returns the part of the mean that comes from samples about one retransmission timeout above
+// the median. A queue raises the median too.
+func (w sampleWindow) computeRetransmissionDelay(now time.Time) time.Duration {
+	latencies := w.listSorted(now)
+	if len(latencies) == 0 {
+		return 0
+	}
+	index, _ := slices.BinarySearch(latencies, latencies[(len(latencies)-1)/2]+maxSampleDelay*3/4)
+	return maxSampleDelay * time.Duration(len(latencies)-index) / time.Duration(len(latencies))
+}
+
 // computeTrimmedMean omits the highest of several values, so that one faulty peer or link has no effect. It sorts values.
 func computeTrimmedMean(values []time.Duration) time.Duration {
 	if len(values) == 0 {
