@@ -29,7 +29,9 @@ func (w *world) checkConvergence() (hasConverged bool) {
 	if !w.resolveDigestConflict() {
 		return false
 	}
+	w.runCheck(CompletePast, (*clientProcess).finishKeyHistories)
 	w.runCheck(Convergence, (*clientProcess).verifyCluster)
+	w.keyHistories.settings = nil
 	return len(w.result.Violations) == 0
 }
 

@@ -47,10 +47,14 @@ type listPage struct {
 
 func (p *listPage) addEntry(entry wire.ListEntry) {
 	entry = slices.Clone(entry)
-	p.keys, p.heads = append(p.keys, entry.GetIndexKey()), append(p.heads, &wire.Head{
+	p.keys, p.heads = append(p.keys, entry.GetIndexKey()), append(p.heads, convertListEntry(entry))
+}
+
+func convertListEntry(entry wire.ListEntry) *wire.Head {
+	return &wire.Head{
 		Version: entry.GetVersion(), Hash: entry.GetHash(), Size: entry.GetSize(), ExpiresAtMs: entry.GetExpiresAtMs(),
 		ContentType: string(entry.GetContentType()), Metadata: entry.GetMetadata(),
-	})
+	}
 }
 
 // drawListBound returns a key of the tenant, the key just after one, or in half of the cases nil.

@@ -94,6 +94,8 @@ func (o *operation) callGateway(request *gateway.Operation, key []byte, options 
 		return writer.UpdateExpiry(key, writepath.Attributes{ExpiresAt: firstUpdatedExpiry + int64(o.id)}, options)
 	case o.sourceKey != nil:
 		return writer.Copy(key, writepath.CopySource{Key: o.sourceKey[wire.TenantIDSize:]}, attributes, options)
+	case o.sourceTimeMs != 0:
+		return writer.Copy(key, writepath.CopySource{Key: key, AsOfMs: o.sourceTimeMs}, attributes, options)
 	case o.isByHash:
 		return writer.Copy(key, writepath.CopySource{Hash: o.hash}, attributes, options)
 	default:

@@ -27,6 +27,8 @@ var (
 	getTermsMethod        = newIndexMethod((*index.Service).GetTerms)
 	listKeysMethod        = newIndexMethod((*index.Service).ListKeys)
 	listChangesMethod     = newIndexMethod((*index.Service).ListChanges)
+	setHistoryMethod      = newIndexMethod((*index.Service).SetHistory)
+	readHistoryMethod     = newIndexMethod((*index.Service).ReadHistory)
 	listReferencesMethod  = newIndexMethod((*index.Service).ListReferences)
 	findKeysMethod        = newIndexMethod((*index.Service).FindKeys)
 	raiseEpochFloorMethod = newIndexMethod((*index.Service).RaiseEpochFloor)

@@ -53,6 +53,8 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 		forwardCall(c, listKeysMethod, request)
 	case *wire.ListChangesRequest:
 		forwardCall(c, listChangesMethod, request)
+	case *wire.ReadHistoryRequest:
+		forwardCall(c, readHistoryMethod, request)
 	case *wire.CommitRequest:
 		sendCommit(c, commitMethod, request.CloneVT(), request.GroupId, flattenCommitRequest(request))
 	case *wire.ExecuteRequest:

@@ -55,6 +55,7 @@ const (
 	CompleteChanges   Invariant = "complete changes"
 	StreamDelivery    Invariant = "stream delivery"
 	ExactCounters     Invariant = "exact counters"
+	CompletePast      Invariant = "complete past"
 	Convergence       Invariant = "convergence"
 	NoInternalFailure Invariant = "no internal failure"
 )
@@ -90,6 +91,8 @@ type world struct {
 	history history
 	oracle  oracle
 	upgrade upgradeState
+
+	keyHistories keyHistories
 }
 
 // Run simulates one seed. It must run in a testing/synctest bubble, whose clock the gateways read. It replays exactly
@@ -133,6 +136,7 @@ func (w *world) runPhases(options Options) {
 		return
 	}
 	w.history.isLoadEnabled = true
+	w.startKeyHistories(options.Seed)
 	for end := w.Now().Add(options.FaultDuration); w.Now().Before(end) && len(w.result.Violations) == 0; {
 		w.injectFault()
 		w.RunFor(w.pickMillis(5, 50, 300, 1000, 1500, 3000))

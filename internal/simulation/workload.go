@@ -73,6 +73,8 @@ type operation struct {
 	// A put copies the value of sourceKey unless that is nil. With isByHash, it sends only its hash.
 	sourceKey []byte
 	isByHash  bool
+	// sourceTimeMs, unless 0, makes a put copy the value that its own key had then.
+	sourceTimeMs int64
 
 	// A write may be a part of an atomic write, or an increment of a counter.
 	atomicWrite *atomicWrite

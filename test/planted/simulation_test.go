@@ -32,6 +32,14 @@ var simulatedDefects = []struct {
 		substitution{"control/consensus/scrub.go", "digests.shouldReplaceStore(voters) &&", "false &&"},
 	},
 	{
+		"history is no reference", "", simulation.CompletePast,
+		substitution{"control/index/store/history.go", "|| !replaced.Exists() {", "|| true {"},
+	},
+	{
+		"import drops the history", "", simulation.CompletePast,
+		substitution{"control/index/state/history_records.go", "if !stored.exists {", "if false && !stored.exists {"},
+	},
+	{
 		"migration skips a key", "", simulation.Convergence,
 		substitution{"control/index/state/migration.go", "bytes.Clone(databaseKey[1:])", "append(bytes.Clone(databaseKey[1:]), 0)"},
 	},
