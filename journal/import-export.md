@@ -168,6 +168,8 @@ A continued export had the same fault. It now compares its records with a list, 
 `import --delete` compares with one list, and not with a request per key: the list has hashes and attributes, and its versions make each delete conditional, so a client's later write survives.
 A merge of the sorted input with the list would need no memory, but neither a file nor a directory's walk is in key order.
 Unchanged records enter the checkpoint without their version, which may be of an earlier generation and would then look like a restore.
+The first version also took files, and an independent test lost keys with it twice. An export keeps its prefix and an import adds one, so the obvious pair of commands replaced `www/` by `www/www/`.
+Without the prefix it would have deleted the rest of the tenant. So only directories are mirrored, and the prefix must be named. And a symbolic link protected the keys below it only if the patterns selected the link itself.
 
 An export to a directory refuses keys that cannot be files, instead of escaping them, because an import would not restore such a name. It never updates an existing tree, which would need the same care about deletions.
 

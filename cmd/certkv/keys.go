@@ -169,6 +169,9 @@ func newUsageCommand() *cobra.Command {
 func newImportCommand() *cobra.Command {
 	var options transfer.ImportOptions
 	command := newTenantCommand("import PATH", "Store the keys of an export, also another store's, or of a directory tree", expectArguments(1, 1), func(call *tenantCall) error {
+		if options.IsMirror && !call.command.Flags().Changed("prefix") {
+			return errors.New("--delete expects --prefix; pass --prefix '' to delete from all of the tenant's keys")
+		}
 		options.Path, options.Input = call.arguments[0], call.command.InOrStdin()
 		options.Token, options.Messages = call.config.Token, call.command.ErrOrStderr()
 		return show(call, transfer.AddSummary)(transfer.Import(call.ctx, call.client, options))
@@ -180,7 +183,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.Format, "format", "", "the store or tool that wrote the file: "+strings.Join(transfer.ListFormats(), ", "))
 	flags.StringArrayVar(&options.Include, "include", nil, "import only the files that match a glob; a hidden name needs its dot, as in '.*'")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "skip the files and directories that match a glob")
-	flags.BoolVar(&options.IsMirror, "delete", false, "skip unchanged records, and then delete the keys of --prefix that the input lacks")
+	flags.BoolVar(&options.IsMirror, "delete", false, "skip unchanged files, and then delete the keys of --prefix that the directory lacks")
 	flags.BoolVar(&options.PutsUnknown, "put-unknown", false, "after an interruption, also put the records whose outcome is unknown")
 	return command
 }

@@ -26,7 +26,7 @@ import (
 type directorySource struct {
 	root, keyPrefix        string
 	inclusions, exclusions []string
-	// irregularPaths has the selected paths that were skipped, such as symbolic links.
+	// irregularPaths has those that are neither a file nor a directory, such as symbolic links.
 	irregularPaths map[string]bool
 }
 
@@ -90,6 +90,7 @@ func (s *directorySource) selectPath(relativePath string, isDirectory bool) (isS
 	return false, isSkippedAsHidden
 }
 
+// coversKey reports whether a file for key would be imported. It requires a finished readPairs.
 func (s *directorySource) coversKey(key string) bool {
 	relativePath := strings.TrimPrefix(key, s.keyPrefix)
 	for index, character := range relativePath + "/" {
@@ -114,6 +115,9 @@ func (s *directorySource) readPairs(ctx context.Context, digest, messages io.Wri
 			}
 			relativePath = filepath.ToSlash(relativePath)
 			unmatchedPatterns = slices.DeleteFunc(unmatchedPatterns, func(pattern string) bool { return matchesPath(pattern, relativePath) })
+			if !entry.IsDir() && !entry.Type().IsRegular() {
+				s.irregularPaths[relativePath] = true
+			}
 			isSelected, isSkippedAsHidden := s.selectPath(relativePath, entry.IsDir())
 			hasSkipped = hasSkipped || !isSelected
 			if isSkippedAsHidden {
@@ -126,7 +130,6 @@ func (s *directorySource) readPairs(ctx context.Context, digest, messages io.Wri
 				return nil
 			case !entry.Type().IsRegular():
 				fmt.Fprintf(messages, "skipping %s: not a regular file\n", display.Quote(path))
-				s.irregularPaths[relativePath] = true
 				return nil
 			}
 			next, err := s.describeFile(path, relativePath, entry, digest)

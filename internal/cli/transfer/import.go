@@ -28,7 +28,7 @@ type ImportOptions struct {
 	Include, Exclude []string
 	// PutsUnknown also puts the records whose earlier put has an outcome that cannot be determined.
 	PutsUnknown bool
-	// IsMirror skips the records that are stored already, and finally deletes the keys of Prefix that the input lacks.
+	// IsMirror skips the files of a directory that are stored already, and finally deletes the keys of Prefix that it lacks.
 	IsMirror bool
 }
 
@@ -43,7 +43,10 @@ func Import(ctx context.Context, tenant *client.Client, options ImportOptions) (
 		return nil, err
 	}
 	defer input.Close()
-	run := &importRun{tenant: tenant, input: input, options: options, expiredKeys: map[string]bool{}}
+	run := &importRun{tenant: tenant, input: input, options: options}
+	if run.directory, _ = input.(*directorySource); options.IsMirror && run.directory == nil {
+		return nil, fmt.Errorf("--delete expects a directory, but %s is not one; a file does not say which keys it covers", options.Path)
+	}
 	var digest []byte
 	if run.keyHashes, digest, err = checkSource(ctx, input, options.Options); err == nil {
 		run.sortedHashes = slices.Sorted(slices.Values(run.keyHashes))
@@ -95,14 +98,14 @@ func checkSource(ctx context.Context, input source, options Options) (keyHashes 
 }
 
 type importRun struct {
-	tenant  *client.Client
-	input   source
-	options ImportOptions
+	tenant    *client.Client
+	input     source
+	directory *directorySource // input, or nil for a file
+	options   ImportOptions
 	// keyHashes has an element for each checked record, in the order of the input.
 	keyHashes, sortedHashes []uint64
 	lastIndexes             map[string]int64        // from findLastRecords
 	stored                  map[string]client.Entry // from listStoredKeys
-	expiredKeys             map[string]bool         // of the stored keys whose record has expired
 	checkpoint              *checkpoint.Checkpoint
 	summary                 Summary
 	unknownCount            int64
@@ -288,9 +291,6 @@ func (r *importRun) countResult(result recordResult) {
 		r.summary.SupersededCount++
 	case outcomeExpired:
 		r.summary.ExpiredCount++
-		if _, isStored := r.stored[result.pair.key]; isStored {
-			r.expiredKeys[result.pair.key] = true
-		}
 	case outcomeUnchanged:
 		r.summary.UnchangedCount++
 	case outcomeResumed:

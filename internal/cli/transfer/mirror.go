@@ -22,7 +22,7 @@ func (r *importRun) listStoredKeys(ctx context.Context) error {
 		return fmt.Errorf("prefix is %q; --delete expects one that ends with a separator, such as %q, because it would also delete %q", prefix, prefix+"/", prefix+"2/key")
 	}
 	if len(r.keyHashes) == 0 {
-		return errors.New("the input has no key, so --delete would delete all; use `certkv delete --prefix` for that")
+		return errors.New("the directory has no file, so --delete would delete every key of the prefix")
 	}
 	r.stored = map[string]client.Entry{}
 	for entry, err := range r.tenant.List(ctx, client.ListOptions{Prefix: prefix}) {
@@ -34,17 +34,16 @@ func (r *importRun) listStoredKeys(ctx context.Context) error {
 	return nil
 }
 
-// isUnchanged is false for a record with a TTL, because that counts from the import.
 func (r *importRun) isUnchanged(next *pair, value []byte) bool {
 	stored, exists := r.stored[next.key]
-	return exists && next.options.TTL == 0 && next.matchesEntry(&stored, value)
+	return exists && next.matchesEntry(&stored, value)
 }
 
 // deleteSurplusKeys deletes the listed keys that the input lacks, unless a client has written them since.
 func (r *importRun) deleteSurplusKeys(ctx context.Context) error {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(r.stored)), func(key string) bool {
 		_, isInInput := slices.BinarySearch(r.sortedHashes, xxhash.Sum64String(key))
-		return isInInput && !r.expiredKeys[key] || !r.input.coversKey(key)
+		return isInInput || !r.directory.coversKey(key)
 	})
 	bar := r.options.newProgressBar("deleting", int64(len(keys)))
 	defer bar.Close()

@@ -44,20 +44,20 @@ func TestMirrorPutsOnlyChangesAndDeletesOnlyWhatTheInputCovers(t *testing.T) {
 	summary, err = Import(t.Context(), tenant, options)
 	require.NoError(t, err)
 	require.Equal(t, &Summary{UnchangedCount: 3}, summary)
+
+	options.Include = []string{"same", "file"} // This selects a key below the link, but not the link.
+	_, err = Import(t.Context(), tenant, options)
+	require.NoError(t, err)
+	require.Equal(t, kept, gateway.getValues())
 }
 
-func TestMirrorOfAFile(t *testing.T) {
+func TestMirrorRefusesAFileAndAnEmptyDirectory(t *testing.T) {
 	gateway, tenant := startGateway(t)
-	gateway.values = map[string]string{"expired": "old", "renewed": "1", "removed": "x"}
-	mirrorText := func(text string) (*Summary, error) {
-		return Import(t.Context(), tenant, ImportOptions{Options: newOptions("-"), Input: strings.NewReader(text), CheckpointDirectory: t.TempDir(), IsMirror: true})
+	gateway.values = map[string]string{"key": "1"}
+	for path, expectedError := range map[string]string{"-": "expects a directory", t.TempDir(): "has no file"} {
+		input := strings.NewReader(`[{"key": "other", "value": "1"}]`)
+		_, err := Import(t.Context(), tenant, ImportOptions{Options: newOptions(path), Input: input, CheckpointDirectory: t.TempDir(), IsMirror: true})
+		require.ErrorContains(t, err, expectedError)
 	}
-	_, err := mirrorText("[]")
-	require.ErrorContains(t, err, "the input has no key")
-	require.Len(t, gateway.getValues(), 3)
-
-	summary, err := mirrorText(`[{"key": "expired", "value": "1", "expiration": 1000}, {"key": "renewed", "value": "1", "expiration_ttl": 60}]`)
-	require.NoError(t, err)
-	require.Equal(t, &Summary{KeyCount: 1, ValueBytes: 1, ExpiredCount: 1, DeletedCount: 2}, summary)
-	require.Equal(t, map[string]string{"renewed": "1"}, gateway.getValues())
+	require.Equal(t, map[string]string{"key": "1"}, gateway.getValues())
 }

@@ -25,8 +25,6 @@ import (
 type source interface {
 	// readPairs writes what identifies the content to digest, and notices to messages.
 	readPairs(ctx context.Context, digest, messages io.Writer) iter.Seq2[*pair, error]
-	// coversKey reports whether the input would have key if that existed. It requires a finished readPairs.
-	coversKey(key string) bool
 	io.Closer
 }
 
@@ -102,8 +100,6 @@ func newFileSource(file *os.File, name string, options ImportOptions) (source, e
 	}
 	return &fileSource{os.NewFile(uintptr(descriptor), name), information.Size(), name, options.Format, options.Prefix}, nil
 }
-
-func (s *fileSource) coversKey(string) bool { return true }
 
 func (s *fileSource) Close() error { return s.file.Close() }
 
