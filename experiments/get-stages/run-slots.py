@@ -25,7 +25,7 @@ def fetch_stages(directory: Path, port: int, seconds: int, switches: str) -> str
     headers = {"Authorization": "Bearer " + (directory / "admin-token").read_text().strip()}
     traced_node = switches.partition("trace=")[2]
     target = "stages?" if not traced_node else "trace?" if traced_node == "gateway" else f"trace?node={traced_node}&"
-    request = urllib.request.Request(f"http://127.0.0.1:{port}/debug/pprof/{target}seconds={seconds - 1}", headers=headers)
+    request = urllib.request.Request(f"http://127.0.0.1:{port}/debug/pprof/{target}seconds={seconds}", headers=headers)
     try:
         content = urllib.request.urlopen(request).read()
         if not traced_node:
