@@ -84,6 +84,27 @@ func TestPagesWithValuesEndAt4MiBAndAreBilledAsReads(t *testing.T) {
 	require.True(t, 4<<20-64<<10 < size && size <= 4<<20, "the page is %d bytes", size)
 }
 
+func TestListOfThePastHasItsValuesInEitherOrder(t *testing.T) {
+	n := createNamespace(t)
+	n.updateTenant(t, 200, `"history": "1h"`)
+	n.newClient(t, "a", "b", "c/1", "d", "e", "f")
+	asOf := n.takeTime(t)
+	n.callNative(t, 200, "PUT", "/b", "later")
+	n.callNative(t, 200, "PUT", "/bb", "later")
+	n.callNative(t, 204, "DELETE", "/d", "")
+	n.moveKeys(t, "c")
+	for query, expected := range map[string][]string{"&reverse=true&end=f": {"e", "d", "c/1", "b", "a"}, "&start=b&delimiter=/": {"b", "d", "e", "f"}} {
+		var values []string
+		for page := (client.Page{}); values == nil || page.Cursor != ""; {
+			page = decodeJSON[client.Page](t, n.callNative(t, 200, "GET", "?limit=2&values=true&as_of="+asOf+query+"&cursor="+page.Cursor, ""))
+			for _, entry := range page.Entries {
+				values = append(values, string(entry.Value))
+			}
+		}
+		require.Equal(t, expected, values, query)
+	}
+}
+
 func TestListRefusesContradictoryOptions(t *testing.T) {
 	n := createNamespace(t)
 	n.newClient(t, "a", "b")
