@@ -138,10 +138,12 @@ Each file records one design decision: the problem, every option with its number
 - [metering](metering.md): request counts for billing
 - [request-count-records](request-count-records.md): request totals in one record per log entry
 - [token-revocation](token-revocation.md): revoking a token across a partition
+- [scoped-tokens](scoped-tokens.md): signed links, their secret and cost, and preflights without a tenant
 
 ## APIs, clients and tools
 
 - [multiplexing](multiplexing.md): many operations in one request
+- [list-options](list-options.md): lists in reverse, between bounds, and with values
 - [change-feed](change-feed.md): changes, cursors and waits
 - [streams](streams.md): one duplex connection for all tenants
 - [edge-process](edge-process.md): the process on each edge host, its cache and its cost
