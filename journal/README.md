@@ -69,6 +69,7 @@ Each file records one design decision: the problem, every option with its number
 - [offline-fill](offline-fill.md): billions of keys without puts, and values that follow from keys
 - [large-runs](large-runs.md): the runs at full density
 - [compact-references](compact-references.md): references without keys, and repair by fingerprints
+- [key-history](key-history.md): the history of keys, reads of the past, and revert
 - [index-format](index-format.md): compact heads, their migration, table options, and the plan for references
 - [index-head-cache](index-head-cache.md): the leader's head cache
 - [index-write-path](index-write-path.md): the cost of a put in an index group
