@@ -22,7 +22,7 @@ type AsyncStore interface {
 	StartRead(id body.StorageID, done func(data, pooled []byte))
 	// ReadBatch blocks its caller, but no thread.
 	ReadBatch(ids []body.StorageID, shouldContinue func() bool, visit func(id body.StorageID, data []byte)) (readCount int)
-	FindCopies(encodedIDs []byte, visit func(idIndex int, size uint32, position uint64))
+	FindCopies(count int, getID func(idIndex int) *body.StorageID, visit func(idIndex int, position uint64))
 }
 
 // asyncFetch is a request of StartFetch.

@@ -478,6 +478,14 @@ func (m *memoryStore) Has(id body.StorageID) bool {
 	return isFound
 }
 
+func (m *memoryStore) FindCopies(count int, getID func(idIndex int) *body.StorageID, visit func(idIndex int, position uint64)) {
+	for idIndex := range count {
+		if m.Has(*getID(idIndex)) {
+			visit(idIndex, 0)
+		}
+	}
+}
+
 func (m *memoryStore) Size(id body.StorageID) (int, bool) { return len(m.bodies[id]), m.Has(id) }
 
 func (m *memoryStore) Read(id body.StorageID) ([]byte, error) {

@@ -22,8 +22,6 @@ const (
 	// repairReadCostBytes is charged for each disk operation of a repair. Small bodies would otherwise take all of a disk's
 	// operations, even at the minimum rate.
 	repairReadCostBytes = 16 << 10
-	// positionBatchLength lookups are one slice of throttled work.
-	positionBatchLength = 4096
 )
 
 // sourceLimiter admits the fetches of other nodes' repairs. It charges for their disk operations in advance, at the number
@@ -93,9 +91,12 @@ func (s *Service) listPositions(encodedIDs []byte) (positions []uint64) {
 	work := s.config.CPUThrottle.StartWork()
 	defer work.Pause()
 	positions = make([]uint64, len(encodedIDs)/body.StorageIDSize)
-	for start := 0; start < len(positions); start += positionBatchLength {
-		batch := encodedIDs[start*body.StorageIDSize : min(start+positionBatchLength, len(positions))*body.StorageIDSize]
-		s.config.AsyncStore.FindCopies(batch, func(idIndex int, _ uint32, position uint64) { positions[start+idIndex] = position })
+	for start := 0; start < len(positions); start += reconcile.LookupBatchLength {
+		getID := func(idIndex int) *body.StorageID {
+			return (*body.StorageID)(encodedIDs[(start+idIndex)*body.StorageIDSize:])
+		}
+		s.config.AsyncStore.FindCopies(min(reconcile.LookupBatchLength, len(positions)-start), getID,
+			func(idIndex int, position uint64) { positions[start+idIndex] = position })
 		work.Pause()
 	}
 	return positions

@@ -20,14 +20,9 @@ type roundsOnDisk struct {
 	readCount, queryCount int
 }
 
-func (d *roundsOnDisk) FindCopies(encodedIDs []byte, visit func(idIndex int, size uint32, position uint64)) {
+func (d *roundsOnDisk) FindCopies(count int, getID func(idIndex int) *body.StorageID, visit func(idIndex int, position uint64)) {
 	d.queryCount++
-	for index := range len(encodedIDs) / body.StorageIDSize {
-		id := body.StorageID(encodedIDs[index*body.StorageIDSize:])
-		if size, isFound := d.store.Size(id); isFound {
-			visit(index, uint32(size), d.positions[id])
-		}
-	}
+	d.store.FindCopies(count, getID, func(idIndex int, _ uint64) { visit(idIndex, d.positions[*getID(idIndex)]) })
 }
 
 func (d *roundsOnDisk) ReadBatch(ids []body.StorageID, _ func() bool, visit func(body.StorageID, []byte)) (readCount int) {

@@ -159,7 +159,7 @@ func TestGroupWithOneLiveMemberGetsAnotherAtOnce(t *testing.T) {
 			require.Equal(t, s.state.Progress[index].ReconciledFloors[slot] == 0, order.IsRepair, "only a new member has bodies to pull")
 			copyCount := 2 // A member that only compares waits for the node's last copies.
 			if order.IsRepair {
-				copyCount = s.scheduler.countLiveCopies(index)
+				copyCount = s.scheduler.getRepairRank(membership{index, slot})
 			}
 			if copyCounts = append(copyCounts, copyCount); copyCount == 2 {
 				twoCopyIndexes = append(twoCopyIndexes, index)
@@ -169,6 +169,25 @@ func TestGroupWithOneLiveMemberGetsAnotherAtOnce(t *testing.T) {
 		require.IsNonDecreasing(t, copyCounts)
 		require.IsIncreasing(t, twoCopyIndexes, "all members take the placement groups in one order")
 	}
+}
+
+func TestReportsOfOtherMembersDoNotReorderThePassesAfterARestartOfAll(t *testing.T) {
+	s := newSimulation(t, defaultShape)
+	s.setStalled(true)
+	for _, node := range s.listStorage() {
+		s.restart(node)
+	}
+	for _, node := range s.listStorage()[1:4] {
+		node.isStalled = false
+	}
+	s.runFor(20 * time.Second)
+	var indexes []int
+	for _, order := range s.listStorage()[0].orders {
+		index, _ := s.state.ResolvePrefix(order.Prefix)
+		indexes = append(indexes, index)
+	}
+	require.NotEmpty(t, indexes)
+	require.IsIncreasing(t, indexes)
 }
 
 func TestBacklogIncludesThePassesThatHaveNotStarted(t *testing.T) {

@@ -85,7 +85,7 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 		order.IsShared = done < max(required, s.passFloor)
 		switch group := s.state.Map.PlacementGroups[member.index]; {
 		case order.IsRepair:
-			rank = s.countLiveCopies(member.index)
+			rank = s.getRepairRank(member)
 		case done < required && len(group.PreviousMembers) > 0:
 			rank = s.getComparisonRank(group)
 		case done < required:
@@ -107,6 +107,16 @@ func (s *Scheduler) listOrders(node *observedNode) []*wire.ReconcileOrder {
 	return orders
 }
 
+// getRepairRank ignores the copies that were confirmed after the member's restart. When all nodes start together, the first report
+// for a placement group would otherwise postpone the other members' passes until its scans can no longer be shared.
+func (s *Scheduler) getRepairRank(member membership) int {
+	floor, registeredEpoch := s.state.Progress[member.index].ReconciledFloors[member.slot], s.getMemberNode(member).RegisteredEpoch
+	if floor > 0 && floor < registeredEpoch {
+		return s.countLiveCopies(member.index, registeredEpoch)
+	}
+	return s.countLiveCopies(member.index, math.MaxUint64)
+}
+
 // getComparisonRank ranks the pass of a member that only compares like the new member's repair, but behind last copies.
 // The members then reach a placement group at about the same time, so they share its scans, and groups finish one after another.
 func (s *Scheduler) getComparisonRank(group *wire.PlacementGroup) int {
@@ -114,11 +124,11 @@ func (s *Scheduler) getComparisonRank(group *wire.PlacementGroup) int {
 	return len(group.Members) - min(downCount, 1)
 }
 
-// countLiveCopies counts the nodes that are up and probably hold most of a placement group.
-func (s *Scheduler) countLiveCopies(index int) (count int) {
+// countLiveCopies counts the nodes that are up and probably hold most of a placement group. It omits members with a floor from endFloor on.
+func (s *Scheduler) countLiveCopies(index int, endFloor uint64) (count int) {
 	current, group := s.state.Map, s.state.Map.PlacementGroups[index]
 	for slot, nodeID := range group.Members {
-		if current.IsUp(nodeID) && s.state.Progress[index].ReconciledFloors[slot] >= current.Nodes[nodeID].RegisteredEpoch {
+		if floor := s.state.Progress[index].ReconciledFloors[slot]; current.IsUp(nodeID) && floor >= current.Nodes[nodeID].RegisteredEpoch && floor < endFloor {
 			count++
 		}
 	}

@@ -23,6 +23,8 @@ import (
 type Store interface {
 	// Has reports whether the node has an fsynced copy.
 	Has(id body.StorageID) bool
+	// FindCopies calls visit for each of count ids for which Has is true.
+	FindCopies(count int, getID func(idIndex int) *body.StorageID, visit func(idIndex int, position uint64))
 	// List returns the ids with the prefix in ascending order.
 	List(prefix body.Prefix) []body.StorageID
 	// VisitCopies is List in batches and in no order. It may repeat a copy.

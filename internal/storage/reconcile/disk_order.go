@@ -1,13 +1,13 @@
 package reconcile
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/platform/pace"
 )
 
 // Small bodies that were put together are adjacent on every member's disk, but their ids are not. In a large placement group,
@@ -60,17 +60,37 @@ func (r *Reconciler) sortByPosition(ctx context.Context, references []reference)
 	}
 	work := r.config.CPUThrottle.StartWork()
 	defer work.Pause()
-	indexes := make([]int, len(references))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortFunc(indexes, func(a, b int) int {
-		work.CountComparison()
-		return cmp.Compare(response.Positions[a], response.Positions[b])
-	})
 	sorted := make([]reference, len(references))
-	for rank, index := range indexes {
+	for rank, index := range sortIndexesByKey(response.Positions, &work) {
+		work.CountComparison()
 		sorted[rank] = references[index]
 	}
 	return sorted
+}
+
+// sortIndexesByKey returns the indexes of keys in the order of their values. It is a radix sort, because comparisons took a tenth of a repair.
+func sortIndexesByKey(keys []uint64, work *pace.Work) []int32 {
+	const digitBits = 16
+	indexes, sorted := make([]int32, len(keys)), make([]int32, len(keys))
+	for index := range indexes {
+		indexes[index] = int32(index)
+	}
+	starts := make([]int32, 1<<digitBits+1)
+	for shift := 0; shift < 64; shift += digitBits {
+		clear(starts)
+		for _, key := range keys {
+			starts[int(uint16(key>>shift))+1]++
+		}
+		for digit := 1; digit < len(starts); digit++ {
+			starts[digit] += starts[digit-1]
+		}
+		for _, index := range indexes {
+			work.CountComparison()
+			start := &starts[uint16(keys[index]>>shift)]
+			sorted[*start] = index
+			*start++
+		}
+		indexes, sorted = sorted, indexes
+	}
+	return indexes
 }

@@ -12,6 +12,9 @@ import (
 // maxReportedIDs bounds the missing bodies that one report names. Its count includes them all.
 const maxReportedIDs = 8192
 
+// LookupBatchLength lookups in the store are one slice of throttled work.
+const LookupBatchLength = 2048
+
 var errCollectionPaused = errors.New("collection is paused")
 
 // pass is one reconciliation of one placement group.
@@ -154,11 +157,14 @@ func (r *Reconciler) addNeededBodies(current *pass, list *referenceList) bool {
 // selectAbsent may return a part of references itself.
 func (r *Reconciler) selectAbsent(references []reference) []reference {
 	work := r.config.CPUThrottle.StartWork()
-	defer work.Pause()
-	return selectItems(references, func(candidate reference) bool {
-		work.CountStep()
-		return !r.config.Store.Has(candidate.id)
-	})
+	isStored := make([]bool, len(references))
+	for start := 0; start < len(references); start += LookupBatchLength {
+		r.config.Store.FindCopies(min(LookupBatchLength, len(references)-start),
+			func(idIndex int) *body.StorageID { return &references[start+idIndex].id }, func(idIndex int, _ uint64) { isStored[start+idIndex] = true })
+		work.Pause()
+	}
+	index := -1
+	return selectItems(references, func(reference) bool { index++; return !isStored[index] })
 }
 
 // pullMissing leaves in each pass the bodies that it could not pull.

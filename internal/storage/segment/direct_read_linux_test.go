@@ -201,7 +201,7 @@ func TestPositionsFollowTheOrderOfPuts(t *testing.T) {
 	store, previous := openDirectStore(t, &immediateReader{}), uint64(0)
 	for _, value := range makeBodies(0, 20, 300) {
 		getPosition := func() (found uint64) {
-			store.FindCopies(value.StorageID[:], func(_ int, _ uint32, position uint64) { found = position })
+			store.FindCopies(1, func(int) *body.StorageID { return &value.StorageID }, func(_ int, position uint64) { found = position })
 			return found
 		}
 		require.Zero(t, getPosition())

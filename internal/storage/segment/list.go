@@ -54,18 +54,16 @@ func (s *Store) List(prefix body.Prefix) (ids []body.StorageID) {
 	return slices.Compact(body.SortByID(ids, prefix.Length, func(id *body.StorageID) *body.StorageID { return id }, work.CountStep))
 }
 
-// FindCopies calls visit for each of the concatenated encodedIDs that has a copy, with a number that sorts copies in disk order.
-// It is several times as fast as single lookups. visit must not block or call the Store.
-func (s *Store) FindCopies(encodedIDs []byte, visit func(idIndex int, size uint32, position uint64)) {
-	for start, count := 0, len(encodedIDs)/body.StorageIDSize; start < count; start += prefetchCount {
-		getID := func(offset int) *body.StorageID {
-			return (*body.StorageID)(encodedIDs[(start+offset)*body.StorageIDSize:])
-		}
+// FindCopies calls visit for each of count ids for which Has is true, with a number that sorts copies in disk order.
+// It is several times as fast as single lookups. getID and visit must not block or call the Store.
+func (s *Store) FindCopies(count int, getID func(idIndex int) *body.StorageID, visit func(idIndex int, position uint64)) {
+	for start := 0; start < count; start += prefetchCount {
 		s.mutex.RLock()
-		s.index.prefetchChains(count-start, getID)
-		for offset := range min(prefetchCount, count-start) {
-			if stored, isFound := s.index.getLocation(*getID(offset)); isFound {
-				visit(start+offset, stored.size, uint64(stored.fileID)<<32|uint64(stored.offset))
+		s.index.prefetchChains(count-start, func(offset int) *body.StorageID { return getID(start + offset) })
+		for idIndex := start; idIndex < min(start+prefetchCount, count); idIndex++ {
+			id := *getID(idIndex)
+			if stored, isFound := s.index.getLocation(id); isFound && !s.unreadable[id] {
+				visit(idIndex, uint64(stored.fileID)<<32|uint64(stored.offset))
 			}
 		}
 		s.mutex.RUnlock()
