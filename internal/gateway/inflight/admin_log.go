@@ -9,12 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
-const (
-	adminLogInterval = time.Minute
-	// Beyond this many distinct uses in an interval, a token's further tenants are logged together as otherTenants.
-	maxDistinctAdminUses = 1000
-	otherTenants         = "*"
-)
+const adminLogInterval = time.Minute
 
 type adminUse struct {
 	tokenID, tenant string
@@ -22,6 +17,7 @@ type adminUse struct {
 }
 
 // adminLog logs the uses of admin tokens on tenants' data: the first of an interval at once, and then the number of its repeats.
+// It omits no use, so an interval has up to one entry for each admin token, tenant and kind.
 type adminLog struct {
 	logger       *slog.Logger
 	mutex        sync.Mutex
@@ -35,24 +31,20 @@ func newAdminLog(logger *slog.Logger) *adminLog {
 // LogAdminUse records that the request's admin token acts on the data of its tenant.
 func (r *Request) LogAdminUse(kind RequestKind) {
 	log, use := r.admitter.adminLog, adminUse{r.adminTokenID, r.Tenant.Name, kind}
-	if log.countUse(&use) {
+	if log.countUse(use) {
 		r.Task.Detach() // The log may block.
 		log.writeRecord(use, 1)
 	}
 }
 
-func (l *adminLog) countUse(use *adminUse) (isFirst bool) {
+func (l *adminLog) countUse(use adminUse) (isFirst bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	_, isRepeat := l.repeatCounts[*use]
-	if !isRepeat && len(l.repeatCounts) >= maxDistinctAdminUses {
-		use.tenant = otherTenants
-		_, isRepeat = l.repeatCounts[*use]
-	}
+	_, isRepeat := l.repeatCounts[use]
 	if isRepeat {
-		l.repeatCounts[*use]++
+		l.repeatCounts[use]++
 	} else {
-		l.repeatCounts[*use] = 0
+		l.repeatCounts[use] = 0
 	}
 	return !isRepeat
 }

@@ -10,18 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAdminLogBoundsRecordsAndOmitsNoToken(t *testing.T) {
+func TestAdminLogNamesEachTenantOfABackup(t *testing.T) {
 	var output strings.Builder
-	log, firstCount := newAdminLog(slog.New(slog.NewTextHandler(&output, nil))), 0
-	for index := range maxDistinctAdminUses + 500 {
-		if log.countUse(&adminUse{"backup", strconv.Itoa(index), KindRead}) {
-			firstCount++
-		}
+	log := newAdminLog(slog.New(slog.NewTextHandler(&output, nil)))
+	for index := range 40_000 {
+		require.True(t, log.countUse(adminUse{"backup", strconv.Itoa(index), KindRead}), "tenant %d", index)
 	}
-	require.Equal(t, maxDistinctAdminUses+1, firstCount)
-	require.True(t, log.countUse(&adminUse{"other", "0", KindRead}))
+	require.True(t, log.countUse(adminUse{"other", "0", KindRead}))
+	for range 2 {
+		require.False(t, log.countUse(adminUse{"backup", "39999", KindRead}))
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	log.logRepeats(ctx)
-	require.Regexp(t, `^.* token_id=backup tenant=\* kind=read request_count=499\n$`, output.String())
+	require.Regexp(t, `^.* token_id=backup tenant=39999 kind=read request_count=2\n$`, output.String())
 }
