@@ -92,6 +92,7 @@ Each file records one design decision: the problem, every option with its number
 - [cold-reads](cold-reads.md): gets and puts that reach the disk
 - [repair-rate](repair-rate.md): the rate, sources and batches of repair
 - [shared-scans](shared-scans.md): members that share reference scans
+- [repair-at-density](repair-at-density.md): the memory, order and cost of repair with 10 million bodies per node
 - [restart-reconciliation](restart-reconciliation.md): reconciliation after a restart
 - [recent-pass](recent-pass.md): repair after a gateway's crash
 - [missing-bodies](missing-bodies.md): when a body counts as missing
