@@ -100,3 +100,15 @@ An audit lost data in two ways. During a 1 s unmount, packs went to the director
 And one 404 of a proxy made a complete backup look unfinished, so a prune deleted it. Now a directory stays open for the whole command, a bucket's 404 needs a listing that agrees,
 and a backup and a prune each find what they wrote before they rely on it. `test/backup/proxy_test.go` answers each request in turn with a proxy's page.
 It found a third way: the library parses an HTML page as an empty listing, so a new backup got the number 1 and counted as the oldest.
+
+## Encryption
+
+| question | options | choice |
+|---|---|---|
+| Can a backup run with the public key alone? | Keep the packs' tables and the manifests in plaintext; or require an identity | An identity. The tables have the values' hashes, with which a guessed value can be confirmed, and a backup also reads the previous key lists. |
+| To whom is an object encrypted? | The recipients; or a key of the repository, which is encrypted to them | The repository's key. Every header then has one length, so a listing gives the plaintext sizes. Two copies of it are kept, because its loss is that of everything. |
+| How is a range read? | `age.DecryptReaderAt` on one file per object; or a series of small files | The series. That reader needs the header and the last chunk first, so a range costs three requests, and a truncation or one damaged header loses a whole pack. |
+
+Segments are not bound to their position or object, so encryption gives secrecy only. Values are still verified by their hashes.
+
+5,000 values with 395 MiB, to a directory, alternately, on a machine with a load of 150: a backup took 2.6, 2.1 and 1.9 s without and 3.0, 3.0 and 2.6 s with encryption; a verification 1.0, 1.0 and 0.8 s against 1.6, 1.7 and 1.5 s.

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
+	"filippo.io/age"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
@@ -36,12 +39,28 @@ func openRepository(command *cobra.Command, location string, opener repositoryOp
 	if options.RequestsPerSecond < 0 {
 		return nil, fmt.Errorf("requests-per-second is %d; expected 0 or more", options.RequestsPerSecond)
 	}
+	identityPaths, _ := command.Flags().GetStringArray("identity") // Every caller has addIdentityFlag.
+	for _, path := range identityPaths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		identities, err := age.ParseIdentities(bytes.NewReader(text))
+		if err != nil {
+			return nil, fmt.Errorf("%s is no identity file from age-keygen: %w", path, err)
+		}
+		options.Identities = append(options.Identities, identities...)
+	}
 	store, err := opener.openStore(location)
 	if err != nil {
 		return nil, err
 	}
 	options.Messages = command.ErrOrStderr()
 	return opener.open(command.Context(), store, *options)
+}
+
+func addIdentityFlag(command *cobra.Command) {
+	command.Flags().StringArray("identity", nil, "file with an age private key that opens an encrypted repository")
 }
 
 func addRepositoryFlags(command *cobra.Command, options *backup.Options) *cobra.Command {
@@ -54,6 +73,7 @@ func addRepositoryFlags(command *cobra.Command, options *backup.Options) *cobra.
 func newRepositoryCommand(use, summary string, arguments cobra.PositionalArgs, options *backup.Options, run func(*repositoryCall) error) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: arguments}
 	isJSON := command.Flags().Bool("json", false, "write the result as JSON")
+	addIdentityFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		repository, err := openRepository(command, arguments[0], existingOpener, options)
 		if err != nil {
@@ -81,6 +101,7 @@ func newCopyCommand(use, summary string, arguments cobra.PositionalArgs, opener 
 		return run(call, repository, backup.Cluster{Admin: call.client, Keys: keys})
 	})
 	command.Flags().Int64Var(&options.RequestsPerSecond, "requests-per-second", options.RequestsPerSecond, "limit on the requests to the cluster; 0 means none")
+	addIdentityFlag(command)
 	return addRepositoryFlags(command, options)
 }
 
@@ -133,8 +154,9 @@ func newThrottledOptions() *backup.Options {
 
 func newBackupCreateCommand() *cobra.Command {
 	var partCount int
+	options := newThrottledOptions()
 	command := newCopyCommand("create REPOSITORY", "Back up all tenants, copying only the values that the repository lacks", expectArguments(1, 1),
-		creatingOpener, newThrottledOptions(), func(call *adminCall, repository *backup.Repository, cluster backup.Cluster) error {
+		creatingOpener, options, func(call *adminCall, repository *backup.Repository, cluster backup.Cluster) error {
 			started, err := repository.Start(call.ctx, cluster, partCount)
 			if err != nil || call.command.Flags().Changed("parts") {
 				return show(call, func(table *display.Table, started *backup.Backup) { table.AddRow(started.ID) })(started, err)
@@ -145,6 +167,7 @@ func newBackupCreateCommand() *cobra.Command {
 			}
 			return show(call, addBackupSummary("copied"))(summary, err)
 		})
+	command.Flags().StringArrayVar(&options.Recipients, "recipient", nil, "age public key to which a new repository is encrypted; may be repeated")
 	command.Flags().IntVar(&partCount, "parts", 1, "only print the id of a new backup with this many parts; resume copies each")
 	return command
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 
+	"filippo.io/age"
 	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/zstd"
 
@@ -23,6 +24,8 @@ import (
 
 const (
 	formatVersion = 2
+	// encryptedFormatVersion differs only in that every object is encrypted, except formatName and keyNames.
+	encryptedFormatVersion = 3
 
 	formatName           = "certkv-repository"
 	backupsDirectory     = "backups"
@@ -45,6 +48,9 @@ type Options struct {
 	// BytesPerSecond limits the values that are copied or verified, and RequestsPerSecond the requests to the
 	// cluster. 0 means no limit.
 	BytesPerSecond, RequestsPerSecond int64
+	// Recipients are the age public keys to which a new repository is encrypted, and Identities open such a repository.
+	Recipients []string
+	Identities []age.Identity
 	// Messages receives progress and warnings.
 	Messages io.Writer
 }
@@ -61,27 +67,50 @@ type formatDocument struct {
 
 // Open returns the repository in store.
 func Open(ctx context.Context, store objectstore.Store, options Options) (*Repository, error) {
+	return openWithKey(ctx, store, options, nil)
+}
+
+// openWithKey reads the key of an encrypted repository unless the caller has just created it.
+func openWithKey(ctx context.Context, store objectstore.Store, options Options, key *age.X25519Identity) (*Repository, error) {
 	r := &Repository{store, options}
 	format, err := readDocument[formatDocument](ctx, r, formatName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("the location has no backup repository: %w", err)
 	case errors.Is(err, errUndecodable):
-		return nil, fmt.Errorf("%w; if it is damaged, replace it by the same object of a new repository", err)
+		return nil, fmt.Errorf("%w; if it is damaged, replace it by the same object of a new repository that is encrypted if this one is", err)
 	case err != nil:
 		return nil, err
-	case format.FormatVersion != formatVersion:
-		return nil, fmt.Errorf("repository has format_version %d; this program supports %d", format.FormatVersion, formatVersion)
+	case format.FormatVersion == formatVersion && len(options.Recipients)+len(options.Identities) > 0:
+		return nil, errors.New("the repository is not encrypted, and cannot become so; omit --recipient and --identity, or start a new repository")
+	case format.FormatVersion == formatVersion:
+		return r, nil
+	case format.FormatVersion != encryptedFormatVersion:
+		return nil, fmt.Errorf("repository has format_version %d; this program supports %d and %d", format.FormatVersion, formatVersion, encryptedFormatVersion)
+	case key == nil:
+		if key, err = readKey(ctx, store, options); err != nil {
+			return nil, err
+		}
 	}
-	return r, nil
+	r.store, err = objectstore.Encrypt(store, key, formatName)
+	return r, err
 }
 
 // OpenOrInitialize is Open, but makes a repository if store has none.
 func OpenOrInitialize(ctx context.Context, store objectstore.Store, options Options) (*Repository, error) {
-	if err := checkOwnership(ctx, store); err != nil {
+	var key *age.X25519Identity
+	format := formatDocument{formatVersion}
+	if len(options.Recipients)+len(options.Identities) > 0 {
+		format.FormatVersion = encryptedFormatVersion
+	}
+	_, err := store.Read(ctx, formatName)
+	if errors.Is(err, fs.ErrNotExist) {
+		key, err = prepareLocation(ctx, store, options)
+	}
+	if err != nil {
 		return nil, err
 	}
-	content, err := encodeDocument(formatDocument{formatVersion})
+	content, err := encodeDocument(format)
 	for attempt := 0; err == nil && attempt < 2; attempt++ {
 		err = store.Create(ctx, formatName, content)
 	}
@@ -91,14 +120,24 @@ func OpenOrInitialize(ctx context.Context, store objectstore.Store, options Opti
 	if !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	return Open(ctx, store, options)
+	return openWithKey(ctx, store, options, key)
+}
+
+// prepareLocation returns the result of createKey for a repository that is to be encrypted.
+func prepareLocation(ctx context.Context, store objectstore.Store, options Options) (*age.X25519Identity, error) {
+	switch err := checkOwnership(ctx, store); {
+	case err != nil:
+		return nil, err
+	case len(options.Recipients) > 0:
+		return createKey(ctx, store, options.Recipients)
+	case len(options.Identities) > 0:
+		return nil, errors.New("the location has no repository, and --identity does not encrypt a new one; pass --recipient")
+	}
+	return nil, nil
 }
 
 // checkOwnership refuses a location with another program's files, which a prune would delete.
 func checkOwnership(ctx context.Context, store objectstore.Store) error {
-	if _, err := store.Read(ctx, formatName); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	for _, directory := range []string{backupsDirectory, dataDirectory, packsDirectory, retirementsDirectory, objectstore.TemporaryDirectory} {
 		objects, err := store.List(ctx, directory)
 		if err != nil {
