@@ -136,6 +136,7 @@ func (r *storeResult) isStored() bool {
 // Certify runs one round, and returns receipts as soon as enough domains hold the body. The remaining write continues
 // in the background. Members are in distinct domains; the index group checks that again.
 func (c *Client) Certify(task *eventloop.Task, certification *Certification, deadline time.Time) ([]*wire.Receipt, error) {
+	task.MarkDeferrable() // The puts of a round wake together, and a get has a fifth of their latency limit.
 	choice := c.placeBody(certification)
 	if err := c.waitForWindows(task, certification, choice, deadline); err != nil {
 		return nil, err
@@ -305,6 +306,9 @@ func (c *Client) sendOrQueue(round *storeRound, nodeIDs, holders []uint32) {
 	}
 	if len(queued) > 0 {
 		c.stores.Add(queued...)
+		if c.Loop.Pacing.AddToRound() {
+			c.stores.Flush()
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 // sendStores sends a round of stores, with one request for each node.
 func (c *Client) sendStores(tasks []storeTask) {
 	c.placements.endRound()
+	c.Loop.Pacing.EndRound(time.Now())
 	unsent := new(wire.StoreBodiesRequest) // Two members may answer before the request to the third one starts.
 	c.damage.startRequest(unsent)
 	defer c.damage.finishRequest(unsent)

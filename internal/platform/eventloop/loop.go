@@ -40,10 +40,11 @@ type Loop struct {
 	isPolling      atomic.Bool
 	isBacklogged   atomic.Bool
 
-	mutex   sync.Mutex
-	jobs    []job
-	nextJob int
-	flushes []job
+	mutex    sync.Mutex
+	jobs     []job
+	nextJob  int
+	deferred deferredQueue
+	flushes  []job
 	// flushes are due once jobsBeforeFlush more jobs have finished.
 	jobsBeforeFlush                    int
 	runningJobCount, runningFlushCount int
@@ -78,6 +79,8 @@ type chunk struct {
 	jobs    [chunkLength]job
 	count   int
 	isFlush bool
+	// hasTakenDeferred lasts until the end of the runner's turn.
+	hasTakenDeferred bool
 	// startedCount is how the runner and the watchdog take jobs.
 	startedCount          atomic.Int32
 	isChecked, isReplaced bool // by the watchdog
@@ -227,7 +230,8 @@ func (l *Loop) pollForJobs(uintptr) (isDone bool) {
 	l.poller.poll(isTick || l.poller.isNested)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.queueDueTimers(now); l.isClosed || len(l.jobs) > 0 || l.isFlushDue() {
+	l.queueOverdueJobs(now)
+	if l.queueDueTimers(now); l.isClosed || len(l.jobs)+l.deferred.countJobs() > 0 || l.isFlushDue() {
 		return true
 	}
 	l.blockedUntil = l.timers.getNextTime(now.Add(time.Hour))
@@ -301,6 +305,10 @@ func (l *Loop) replaceChunk(taken *chunk, elapsed time.Duration) {
 		l.runningFlushCount += taken.count
 		return
 	}
+	if len(l.jobs) == 0 && (!taken.hasTakenDeferred || l.isPolling.Load()) {
+		l.jobs = append(l.jobs, l.deferred.takeJobs(chunkLength)...)
+		taken.hasTakenDeferred = true
+	}
 	if taken.count = copy(taken.jobs[:], l.jobs[l.nextJob:]); taken.count == 0 || l.watchdog.isPollOverdue {
 		l.endRunner(taken)
 		return
@@ -309,20 +317,20 @@ func (l *Loop) replaceChunk(taken *chunk, elapsed time.Duration) {
 	if l.nextJob += taken.count; 2*l.nextJob >= len(l.jobs) {
 		l.jobs, l.nextJob = slices.Delete(l.jobs, 0, l.nextJob), 0
 	}
-	backlog := time.Duration(len(l.jobs)-l.nextJob) * l.meanJobTime
+	backlog := time.Duration(len(l.jobs)-l.nextJob+l.deferred.countJobs()) * l.meanJobTime
 	if l.runnerCount < l.maxRunnerCount && backlog > time.Duration(l.runnerCount)*maxRunnerBacklog {
 		l.startRunner()
 	}
 }
 
-// endRunner lets the runner poll. Jobs remain only if that is overdue.
+// endRunner lets the runner poll. Only deferred jobs remain, unless that is overdue.
 func (l *Loop) endRunner(taken *chunk) {
-	if l.runnerCount--; taken.count > 0 {
+	if l.runnerCount--; taken.count+l.deferred.countJobs() > 0 {
 		l.requireRunner()
 	} else {
 		l.isBacklogged.Store(false)
 	}
-	taken.count, l.watchdog.isPollOverdue = 0, false
+	taken.count, taken.hasTakenDeferred, l.watchdog.isPollOverdue = 0, false, false
 	l.watchdog.removeChunk(taken)
 	l.watchdog.recordTurnEnd(GetInstant())
 }

@@ -40,7 +40,9 @@ func TestTasksLoseNoWakeup(t *testing.T) {
 			defer running.Done()
 			var event Event
 			for round := range roundCount {
-				loop.Pacing.CountRequests(1)
+				if loop.Pacing.CountRequests(1); round == roundCount/2 {
+					task.MarkDeferrable()
+				}
 				switch event.Reset(); round % 4 {
 				case 0:
 					go event.Set()

@@ -13,7 +13,9 @@ func (l *Loop) Step() (nextTime time.Time) {
 	l.mutex.Lock()
 	l.queueDueTimers(now)
 	l.mutex.Unlock()
-	l.finishPolling()
-	l.runJobs(new(chunk))
+	for hasJobs := true; hasJobs; hasJobs = l.deferred.countJobs() > 0 {
+		l.finishPolling()
+		l.runJobs(new(chunk))
+	}
 	return l.timers.getNextTime(time.Time{})
 }

@@ -29,13 +29,14 @@ const (
 // blocking code, but neither waiting nor waking involves the Go scheduler. It must call Detach before it blocks in any
 // other way or computes for long. Only the function itself calls the methods, except Wake.
 type Task struct {
-	loop       *Loop
-	work       Work
-	chunk      *chunk // from which work was taken; nil once the task has waited or detached
-	state      atomic.Int32
-	isDetached bool
-	mayBlock   bool // set during RunDetached
-	timer      Timer
+	loop         *Loop
+	work         Work
+	chunk        *chunk // from which work was taken; nil once the task has waited or detached
+	state        atomic.Int32
+	isDetached   bool
+	mayBlock     bool // set during RunDetached
+	isDeferrable bool
+	timer        Timer
 
 	job    func() // runOnLoop, bound once
 	resume func() (suspension, bool)
@@ -82,9 +83,10 @@ func (t *Task) runFunctions(yield func(suspension) bool) {
 			if next == nil {
 				break
 			}
+			t.isDeferrable = false
 			next.work.RunTask(t)
 		}
-		if t.work = nil; !yield(finishing) {
+		if t.work, t.isDeferrable = nil, false; !yield(finishing) {
 			return
 		}
 	}
@@ -118,7 +120,11 @@ type Waker interface{ Wake() }
 
 // Wake makes a task in WaitUntil check its condition again. A needless call is harmless, also after the task has ended.
 func (t *Task) Wake() {
-	if t.state.Swap(stateWoken) == stateParked {
+	switch {
+	case t.state.Swap(stateWoken) != stateParked:
+	case t.isDeferrable:
+		t.loop.postDeferrable(t.job)
+	default:
 		t.loop.Post(t.job)
 	}
 }

@@ -24,8 +24,8 @@ const (
 	minRetainedWriteFraction = 0.75
 	// A gateway sees only its own cores. So each multiple of this many writes per second also counts as one step.
 	scarceWriteRate = 3000
-	// From this many writes per second, rounds are not the longest, because a larger round would delay gets.
-	minShortRoundRate = 12_000
+	// A round with this many bodies leaves at once. Each node handles a round in one piece, so a larger one would delay gets.
+	fullRoundSize = 128
 	// A write is late if it takes this much longer than its round's interval: in a long round, 4 ms short of the limit.
 	// Nor are rounds the longest while over maxLateFraction of the writes of the last lateWindowCount windows are late.
 	maxWriteServiceTime = 22 * Tick
@@ -38,6 +38,8 @@ type writeRounds struct {
 	writeCount, lateWriteCount atomic.Int64
 	scarcity                   atomic.Int64 // an index of writeIntervals
 	interval                   atomic.Int64 // a time.Duration, or 0 while writes do not wait
+	roundSize                  atomic.Int64
+	fullRoundSentAt            atomic.Pointer[time.Time] // nil unless the last round was full
 
 	writeTrial   rateTrial
 	lateFraction float64 // a moving average
@@ -66,12 +68,28 @@ func (w *writeRounds) RecordBusyFraction(fraction float64) {
 // GetWriteInterval returns 0 while writes do not wait for rounds.
 func (w *writeRounds) GetWriteInterval() time.Duration { return time.Duration(w.interval.Load()) }
 
-// GetStoreTime is the Schedule of stores.
-func (w *writeRounds) GetStoreTime(now time.Time) time.Time {
-	if interval := w.GetWriteInterval(); interval > 0 {
-		return GetNextMultiple(now, interval)
+// AddToRound counts a body, and reports whether that has filled the round.
+func (w *writeRounds) AddToRound() (isFull bool) { return w.roundSize.Add(1) == fullRoundSize }
+
+// EndRound precedes the sending of a round's stores.
+func (w *writeRounds) EndRound(now time.Time) {
+	if w.roundSize.Swap(0) >= fullRoundSize {
+		w.fullRoundSentAt.Store(new(now))
+	} else {
+		w.fullRoundSentAt.Store(nil)
 	}
-	return time.Time{}
+}
+
+// GetStoreTime is the Schedule of stores. After a full round it leaves the grid, whose next round would be small.
+func (w *writeRounds) GetStoreTime(now time.Time) time.Time {
+	interval, sentAt := w.GetWriteInterval(), w.fullRoundSentAt.Load()
+	switch {
+	case interval == 0:
+		return time.Time{}
+	case sentAt != nil && now.Sub(*sentAt) < interval:
+		return sentAt.Add(interval)
+	}
+	return GetNextMultiple(now, interval)
 }
 
 // GetCommitTime is the Schedule of commits without a store. Those of the next round usually take them along earlier.
@@ -95,7 +113,7 @@ func (w *writeRounds) finishWindow(elapsed time.Duration, isPaced bool, now time
 	isPermitted := !isPaced && (w.writeTrial.isPaced || w.GetWriteInterval() == 0)
 	hasOwnRounds := w.writeTrial.update(rate, trialLimits{minRoundRate, minRetainedWriteFraction}, isPermitted, now)
 	scarcity = min(max(scarcity, int(rate/scarceWriteRate)), len(writeIntervals)-1)
-	if rate >= minShortRoundRate || w.lateFraction > maxLateFraction {
+	if w.lateFraction > maxLateFraction {
 		scarcity = min(scarcity, len(writeIntervals)-2)
 	}
 	if isPaced || hasOwnRounds {

@@ -56,7 +56,7 @@ func TestRoundsLengthenWhileCoresAreBusy(t *testing.T) {
 	require.Equal(t, writeIntervals[2], c.runWindow(10_000, 3*scarceWriteRate))
 }
 
-func TestRoundsAreShorterWhileWritesAreLateOrMany(t *testing.T) {
+func TestRoundsAreShorterWhileWritesAreLate(t *testing.T) {
 	c := newRoundClock()
 	for range writeIntervals {
 		c.RecordBusyFraction(1)
@@ -71,7 +71,22 @@ func TestRoundsAreShorterWhileWritesAreLateOrMany(t *testing.T) {
 	require.Equal(t, writeIntervals[2], measureInterval(400, maxWriteServiceTime))
 	require.Equal(t, writeIntervals[1], measureInterval(400, maxWriteServiceTime+Tick))
 	require.Equal(t, writeIntervals[2], measureInterval(400, maxWriteServiceTime))
-	require.Equal(t, writeIntervals[1], measureInterval(minShortRoundRate, 0))
+}
+
+func TestFullRoundLeavesEarlyAndRestartsTheInterval(t *testing.T) {
+	c := newRoundClock()
+	interval := c.runWindow(10_000, 1000)
+	for count := 1; count <= fullRoundSize+1; count++ {
+		require.Equal(t, count == fullRoundSize, c.AddToRound(), "count=%d", count)
+	}
+	sentAt := RoundDown(c.now, interval).Add(3 * Tick)
+	c.EndRound(sentAt)
+	require.Equal(t, sentAt.Add(interval), c.GetStoreTime(sentAt.Add(Tick)))
+
+	require.False(t, c.AddToRound())
+	sentAt = sentAt.Add(interval)
+	c.EndRound(sentAt)
+	require.Equal(t, GetNextMultiple(sentAt, interval), c.GetStoreTime(sentAt))
 }
 
 func TestOnlyWritesThatRoundsDoNotSlowWaitForThem(t *testing.T) {
