@@ -22,6 +22,7 @@ import (
 	"github.com/corvane/certkv/internal/edge/keycache"
 	"github.com/corvane/certkv/internal/gateway/apierror"
 	"github.com/corvane/certkv/internal/platform/bootclock"
+	"github.com/corvane/certkv/internal/platform/congestion"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 	"github.com/corvane/certkv/internal/platform/pace"
 	"github.com/corvane/certkv/internal/platform/socket"
@@ -57,7 +58,7 @@ type Options struct {
 }
 
 func (o *Options) dialGateway(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: transport.DialTimeout}
+	dialer := congestion.Dialer{Timeout: transport.DialTimeout}
 	if o.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: o.SourceIP}
 	}

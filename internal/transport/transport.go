@@ -18,6 +18,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/affinity"
 	"github.com/corvane/certkv/internal/encoding/stream"
+	"github.com/corvane/certkv/internal/platform/congestion"
 )
 
 // DialTimeout bounds the opening of a connection.
@@ -181,7 +182,7 @@ func NewWithoutToken(config Config) (*Transport, error) {
 	}
 	t.nextIndex.Store(uint64(rand.Uint32()))
 	t.connections = &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: DialTimeout}).DialContext,
+		Proxy: http.ProxyFromEnvironment, DialContext: congestion.Dialer{Timeout: DialTimeout}.DialContext,
 		TLSClientConfig: config.TLSConfig, TLSHandshakeTimeout: config.StallTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
 	}

@@ -5,17 +5,17 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"os"
 	"time"
 
 	"github.com/corvane/certkv/internal/encoding/stream"
 	"github.com/corvane/certkv/internal/platform/buffer"
+	"github.com/corvane/certkv/internal/platform/congestion"
 )
 
 func newStreamDialer(gateway endpoint) *stream.Dialer {
-	base := &http.Transport{DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, IdleConnTimeout: time.Second}
+	base := &http.Transport{DialContext: congestion.Dialer{Timeout: dialTimeout}.DialContext, IdleConnTimeout: time.Second}
 	return stream.NewDialer(base, gateway.url)
 }
 

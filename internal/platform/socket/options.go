@@ -6,12 +6,12 @@ import (
 	"errors"
 	"net"
 	"os"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/corvane/certkv/internal/platform/congestion"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
@@ -21,18 +21,16 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interv
 type socketSetup struct {
 	// The kernel closes a socket whose peer accepts no bytes for stallTimeout.
 	stallTimeout time.Duration
-	// suspendedAlgorithm is from suspendPacing. A dial of a host name may prepare two sockets at once.
-	suspendedAlgorithm atomic.Pointer[string]
+	congestion   congestion.Selector
 }
 
 // prepareSocket runs before the socket is bound or connected.
-func (s *socketSetup) prepareSocket(_, _ string, raw syscall.RawConn) error {
+func (s *socketSetup) prepareSocket(network, address string, raw syscall.RawConn) error {
 	var optionErr error
 	err := raw.Control(func(descriptor uintptr) {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(s.stallTimeout.Milliseconds()))
-		s.suspendedAlgorithm.Store(new(suspendPacing(int(descriptor))))
 	})
-	return errors.Join(err, optionErr)
+	return errors.Join(err, optionErr, s.congestion.PrepareSocket(network, address, raw))
 }
 
 func (s *socketSetup) wrapConnection(connection net.Conn, err error) (net.Conn, error) {
@@ -40,10 +38,7 @@ func (s *socketSetup) wrapConnection(connection net.Conn, err error) (net.Conn, 
 		return nil, err
 	}
 	raw, err := connection.(*net.TCPConn).SyscallConn()
-	if suspended := *s.suspendedAlgorithm.Load(); err == nil && suspended != "" {
-		err = raw.Control(func(descriptor uintptr) { resumePacing(int(descriptor), suspended, minPacedRoundTrip) })
-	}
-	if err != nil {
+	if err = errors.Join(err, s.congestion.SelectAlgorithm(connection)); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return &Conn{Conn: connection, raw: raw, stallTimeout: s.stallTimeout}, nil

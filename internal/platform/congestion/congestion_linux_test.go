@@ -1,4 +1,4 @@
-package socket
+package congestion
 
 import (
 	"net"
@@ -36,7 +36,7 @@ func TestAlgorithmWithoutPacingIsKept(t *testing.T) {
 
 func TestBBRReturnsOnlyForALongRoundTrip(t *testing.T) {
 	descriptor := openSocket(t, "bbr")
-	bound, err := Listen("127.0.0.1:0", time.Minute)
+	bound, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer bound.Close()
 	require.Equal(t, "bbr", suspendPacing(descriptor))
@@ -46,4 +46,23 @@ func TestBBRReturnsOnlyForALongRoundTrip(t *testing.T) {
 	require.Contains(t, []string{"cubic", "reno"}, getAlgorithm(t, descriptor))
 	resumePacing(descriptor, "bbr", 0)
 	require.Equal(t, "bbr", getAlgorithm(t, descriptor))
+}
+
+// It can fail only on a system whose default is BBR.
+func TestLocalConnectionOfDialerHasNoBBR(t *testing.T) {
+	bound, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer bound.Close()
+	connection, err := Dialer{}.DialContext(t.Context(), "tcp", bound.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	raw, err := connection.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		require.NoError(t, err)
+		if time.Duration(info.Min_rtt)*time.Microsecond < minPacedRoundTrip { // A busy host may delay even a local handshake.
+			require.NotContains(t, getAlgorithm(t, int(descriptor)), "bbr")
+		}
+	}))
 }

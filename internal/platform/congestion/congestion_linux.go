@@ -1,4 +1,4 @@
-package socket
+package congestion
 
 import (
 	"strings"
@@ -6,11 +6,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-// BBR paces with a timer for every segment. That is a tenth of the CPU time of a large transfer, and gains nothing
-// on a local network. Linux never stops pacing a socket that has had BBR, so a socket starts without it, and
-// gets it back if its handshake was slow.
-const minPacedRoundTrip = time.Millisecond
 
 // suspendPacing replaces BBR on a socket that is not connected yet. It returns the name of the replaced
 // algorithm, or "" if the system has another default. The sockets of a listener inherit the change.
