@@ -89,10 +89,7 @@ func (b *frameBatch) encryptTo(secure *secureSocket, flush writeFunc, onExpired 
 // reserve moves a batch that outgrows maxRetainedBytes to a recycled buffer, such as one of several list pages.
 func (b *frameBatch) reserve(byteCount int) {
 	if length := len(b.encoded) + byteCount; length > max(cap(b.encoded), maxRetainedBytes) && 2*length <= buffer.MaxPooledSize {
-		previous := b.encoded
-		b.encoded = buffer.Get(2 * length)[:len(previous)]
-		copy(b.encoded, previous)
-		buffer.Put(previous)
+		b.encoded = buffer.Grow(b.encoded, 2*length)
 	}
 }
 

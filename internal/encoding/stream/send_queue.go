@@ -59,9 +59,7 @@ func (q *SendQueue) AddLimit(count int) {
 
 func (q *SendQueue) reserveBytes(count int) {
 	if size := len(q.frames) + count; size > cap(q.frames) {
-		previous := q.frames
-		q.frames = buffer.GetCopy(previous, max(size, 4*len(previous), minQueueBytes))
-		buffer.Put(previous)
+		q.frames = buffer.Grow(q.frames, max(size, 4*len(q.frames), minQueueBytes))
 	}
 }
 

@@ -5,6 +5,7 @@ package buffer
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -25,8 +26,13 @@ const (
 // process-wide, like the allocator that it fronts, so a buffer can pass between packages.
 var pools [classCount]sync.Pool
 
+// IsHeapInHugePages makes Get request none. A request waits for the process's page faults in progress.
+var IsHeapInHugePages atomic.Bool
+
 // Get returns a slice of the given length with undefined contents. Passing it to Put is optional.
-func Get(length int) []byte {
+func Get(length int) []byte { return getBuffer(length, !IsHeapInHugePages.Load()) }
+
+func getBuffer(length int, shouldRequestHugePages bool) []byte {
 	if length > MaxPooledSize {
 		return make([]byte, length)
 	}
@@ -35,7 +41,7 @@ func Get(length int) []byte {
 		return unsafe.Slice(first, capacity)[:length] //nolint:gosec // Put checked the capacity.
 	}
 	data := make([]byte, length, capacity)
-	if capacity >= minHugePageBytes {
+	if shouldRequestHugePages && capacity >= minHugePageBytes {
 		requestHugePages(data)
 	}
 	return data
@@ -58,6 +64,13 @@ func Put(data []byte) {
 // GetCopy returns a copy of data in a slice from Get, with room for at least capacity bytes.
 func GetCopy(data []byte, capacity int) []byte {
 	return append(Get(max(len(data), capacity))[:0], data...)
+}
+
+// Grow is GetCopy for a queue, and recycles data. It requests no huge pages: in a virtual machine, the first touch
+// of one can take 15 ms, during which the queue's users would wait and its backlog would grow.
+func Grow(data []byte, capacity int) []byte {
+	defer Put(data)
+	return append(getBuffer(max(len(data), capacity), false)[:0], data...)
 }
 
 // PutAll calls Put for each slice.

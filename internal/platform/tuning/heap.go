@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/corvane/certkv/internal/platform/buffer"
 )
 
 // UseHugePages asks for transparent huge pages in the first byteCount bytes of the heap, which the runtime
@@ -35,6 +37,7 @@ func UseHugePages(byteCount int64) {
 	runtime.KeepAlive(regions)
 	debug.SetGCPercent(previousPercent)
 	debug.FreeOSMemory()
+	buffer.IsHeapInHugePages.Store(true)
 	go (&prefaulter{pageAddresses: pageAddresses}).followHeap()
 }
 
