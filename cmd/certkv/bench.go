@@ -15,6 +15,7 @@ import (
 	"github.com/corvane/certkv/internal/cli/bench"
 	"github.com/corvane/certkv/internal/cli/discovery"
 	"github.com/corvane/certkv/internal/cli/localcluster"
+	"github.com/corvane/certkv/internal/platform/tuning"
 )
 
 // benchFlags holds the flags that need conversion. The others are bound to options.
@@ -78,6 +79,7 @@ func (f *benchFlags) runBench(command *cobra.Command) error {
 		return err
 	}
 	f.options.Progress, f.options.ProgressIsTerminal = command.ErrOrStderr(), term.IsTerminal(int(os.Stderr.Fd()))
+	tuning.SetHeadroom(100, 1<<30) // A collection delays requests for up to 50 ms, which counts as the cluster's latency.
 	report, err := bench.Run(command.Context(), f.options)
 	if err != nil {
 		return err

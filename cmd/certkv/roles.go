@@ -37,7 +37,7 @@ func newControlCommand() *cobra.Command {
 	command := newRoleCommand(credentials.RoleControl, "Run a control node", "127.0.0.1:7500", func(ctx context.Context, config node.Config, limit tuning.MemoryLimit) error {
 		options.CacheBytes = limit.SelectSize(options.CacheBytes, 3.0/16, minCacheBytes)
 		tuning.UseHugePages(2 << 30)
-		tuning.SetHeadroom(150, 64<<20) // Scans replace the block cache quickly, and marking it takes tens of milliseconds.
+		tuning.SetHeadroom(100, 64<<20) // Scans replace the block cache quickly, and marking it takes tens of milliseconds.
 		tuning.RelaxTimers()
 		return control.Run(ctx, config, options)
 	})
@@ -52,7 +52,7 @@ func newStorageCommand() *cobra.Command {
 	var options storage.Options
 	command := newRoleCommand(credentials.RoleStorage, "Run a storage node", "127.0.0.1:7600", func(ctx context.Context, config node.Config, limit tuning.MemoryLimit) error {
 		options.CacheBytes = limit.SelectSize(options.CacheBytes, 1.0/4, minCacheBytes)
-		tuning.SetBoundedHeadroom(100, 8<<20, 512<<20)
+		tuning.SetBoundedHeadroom(60, 8<<20, 512<<20)
 		tuning.RelaxTimers()
 		return storage.Run(ctx, config, options)
 	})
