@@ -50,7 +50,7 @@ func listSecondaryFormats() (formats []recordFormat) {
 	if encode := referenceFormats[*referenceFormatName]; encode != nil {
 		formats = append(formats, encode)
 	}
-	if *isChosen {
+	if *isChosen && !*omitsHints {
 		formats = append(formats, encodeHint)
 	}
 	return formats

@@ -69,7 +69,11 @@ func buildDatabase(db *pebble.DB) {
 	fmt.Print("build: bytes per record of each kind:")
 	ingestRecords(headFormats[*headFormatName], getIndexByKey)
 	for _, encode := range listSecondaryFormats() {
-		ingestRecords(encode, sortIndexes(encode))
+		if *isPacked {
+			buildPages(db, encode)
+		} else {
+			ingestRecords(encode, sortIndexes(encode))
+		}
 	}
 }
 
@@ -78,12 +82,16 @@ func overwriteKeys(db *pebble.DB) {
 	encodeHead, secondaryFormats := headFormats[*headFormatName], listSecondaryFormats()
 	generations, startCPU := make([]uint8, *keyCount), readCPUSeconds()
 	var writes store.SortedWrites
+	buffer, addSecondary := secondaryBuffer{buckets: make([][]byte, 2<<*bucketBits)}, writes.Add
+	if *bufferedCount > 0 {
+		addSecondary = buffer.Add
+	}
 	var key, value []byte
 	for count := 1; count <= *writeCount; count++ {
 		index := rand.Uint64N(*keyCount) //nolint:gosec // A workload needs no secret numbers.
 		for _, encode := range secondaryFormats {
 			key, value = encode(key[:0], value[:0], index, generations[index])
-			writes.Add(pebble.InternalKeyKindDelete, key, nil)
+			addSecondary(pebble.InternalKeyKindDelete, key, nil)
 		}
 		if generations[index]++; *isChosen {
 			placements[index] = choosePlacement(^uint64(count / 64))
@@ -92,11 +100,13 @@ func overwriteKeys(db *pebble.DB) {
 		writes.Add(pebble.InternalKeyKindSet, key, value)
 		for _, encode := range secondaryFormats {
 			key, value = encode(key[:0], value[:0], index, generations[index])
-			writes.Add(pebble.InternalKeyKindSet, key, value)
+			addSecondary(pebble.InternalKeyKindSet, key, value)
 		}
 		if count%*batchSize == 0 {
 			batch := db.NewBatch()
-			writes.MoveTo(batch)
+			if writes.MoveTo(batch); *bufferedCount > 0 {
+				buffer.moveTo(batch)
+			}
 			if *usesSingleDelete {
 				batch = convertToSingleDeletes(db, batch)
 			}
@@ -113,6 +123,9 @@ func overwriteKeys(db *pebble.DB) {
 		writtenBytes += level.TableBytesFlushed + level.TableBytesCompacted
 	}
 	fmt.Printf("overwrite: %.1f µs and %d table bytes each", 1e6*(readCPUSeconds()-startCPU)/float64(*writeCount), writtenBytes/uint64(*writeCount))
+	if *isPacked {
+		buffer.checkPages(db)
+	}
 }
 
 // convertToSingleDeletes closes batch.
