@@ -688,6 +688,12 @@ paths:
       summary: List active and deleted tenants
       tags: [admin]
       security: [{adminToken: []}]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}}
+        - name: limit
+          in: query
+          description: The number of names in a page, which has every tenant with those names. The default is all.
+          schema: {type: integer, minimum: 1, maximum: 10000}
       responses:
         "200":
           description: The tenants, ordered by name.
@@ -1554,10 +1560,17 @@ components:
         is_collection_paused: {type: boolean}
     CreateTenantRequest:
       type: object
+      description: The settings have the meaning of those of UpdateTenantRequest, and hold from the tenant's first request.
       required: [name]
       properties:
         name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}
         title: {type: string, maxLength: 512, description: The title of its Workers KV namespace.}
+        requests_per_second: {type: integer, format: int64}
+        is_rate_limit_cluster_wide: {type: boolean}
+        quota_bytes: {type: integer, format: int64}
+        history: {$ref: "#/components/schemas/Duration"}
+        has_atomic_writes: {type: boolean}
+        allowed_origins: {type: array, items: {type: string}}
     CreateTenantResponse:
       type: object
       required: [name, token, token_id]
@@ -1619,6 +1632,7 @@ components:
       required: [tenants]
       properties:
         tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
+        cursor: {type: string, description: "Absent on the last page."}
     UpdateTenantRequest:
       type: object
       properties:

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 
 	"github.com/corvane/certkv/client"
 )
@@ -13,12 +15,30 @@ func buildTenantPath(name string) string { return "/tenants/" + url.PathEscape(n
 
 // CreateTenant creates a tenant with one read-write token. It returns client.ErrConflict if the name is taken.
 func (c *Client) CreateTenant(ctx context.Context, name string) (*CreateTenantResponse, error) {
-	return post[CreateTenantResponse](ctx, c, "/tenants", CreateTenantRequest{Name: name})
+	return c.CreateConfiguredTenant(ctx, CreateTenantRequest{Name: name})
+}
+
+// CreateConfiguredTenant is CreateTenant with settings, which hold from the tenant's first request.
+func (c *Client) CreateConfiguredTenant(ctx context.Context, request CreateTenantRequest) (*CreateTenantResponse, error) {
+	return post[CreateTenantResponse](ctx, c, "/tenants", request)
+}
+
+// GetTenantPage returns the tenants of up to limit names, or of all remaining names if limit is 0. An empty cursor
+// selects the first page.
+func (c *Client) GetTenantPage(ctx context.Context, cursor string, limit int) (*TenantList, error) {
+	query := url.Values{}
+	if cursor != "" {
+		query.Set("cursor", cursor)
+	}
+	if limit != 0 {
+		query.Set("limit", strconv.Itoa(limit))
+	}
+	return get[TenantList](ctx, c, strings.TrimSuffix("/tenants?"+query.Encode(), "?"))
 }
 
 // ListTenants returns the active and deleted tenants.
 func (c *Client) ListTenants(ctx context.Context) (*TenantList, error) {
-	return get[TenantList](ctx, c, "/tenants")
+	return c.GetTenantPage(ctx, "", 0)
 }
 
 // GetTenant returns a tenant with its usage.

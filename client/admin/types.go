@@ -191,10 +191,16 @@ type UpdateSettingsRequest struct {
 	IsCollectionPaused   *bool     `json:"is_collection_paused,omitempty"`
 }
 
-// CreateTenantRequest is the body of POST /tenants.
+// CreateTenantRequest is the body of POST /tenants. Its fields have the meaning of those of Tenant.
 type CreateTenantRequest struct {
-	Name  string `json:"name"`
-	Title string `json:"title,omitempty"`
+	Name                   string   `json:"name"`
+	Title                  string   `json:"title,omitempty"`
+	RequestsPerSecond      uint32   `json:"requests_per_second,omitempty"`
+	IsRateLimitClusterWide bool     `json:"is_rate_limit_cluster_wide,omitempty"`
+	QuotaBytes             uint64   `json:"quota_bytes,omitempty"`
+	HasAtomicWrites        bool     `json:"has_atomic_writes,omitempty"`
+	History                Duration `json:"history,omitempty"`
+	AllowedOrigins         []string `json:"allowed_origins,omitempty"`
 }
 
 // CreateTenantResponse answers POST /tenants (201). The token cannot be read again.
@@ -239,6 +245,8 @@ type Usage struct {
 // TenantList answers GET /tenants: the active and deleted tenants, ordered by name.
 type TenantList struct {
 	Tenants []Tenant `json:"tenants"`
+	// Cursor selects the next page. It is empty on the last one.
+	Cursor string `json:"cursor,omitempty"`
 }
 
 // UpdateTenantRequest is the body of PATCH /tenants/{name}. Nil fields stay unchanged.

@@ -69,6 +69,9 @@ func checkTenantCommands(t *testing.T, sh shell) {
 	updated := runJSON[admin.Tenant](sh, "tenant", "set", "shop", "--rate-limit", "500")
 	require.Equal(t, []uint64{1 << 20, 500}, []uint64{updated.QuotaBytes, uint64(updated.RequestsPerSecond)})
 	require.Regexp(t, `shop +active +1 +1.0 MiB +500/s`, sh.run("tenant", "list"))
+	sh.run("tenant", "create", "shop-2", "--quota", "2MiB", "--rate-limit", "7")
+	require.Contains(t, sh.run("tenant", "list", "--limit", "2"), "next page: --cursor shop\n")
+	require.Regexp(t, `^NAME.*\nshop-2 +active +1 +2.0 MiB +7/s\n$`, sh.run("tenant", "list", "--cursor", "shop"))
 
 	token := runJSON[admin.Token](sh, "tenant", "token", "create", "shop", "--read-only")
 	reader := sh.withVariable(discovery.TokenVariable, token.Token)

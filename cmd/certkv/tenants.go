@@ -9,12 +9,8 @@ import (
 
 func newTenantsCommand() *cobra.Command {
 	return newParentCommand("tenant", "Manage tenants, their limits and their tokens",
-		newAdminCommand("create NAME", "Create a tenant and show its first token, once", expectArguments(1, 1), func(call *adminCall) error {
-			return show(call, display.AddCreatedTenant)(call.client.CreateTenant(call.ctx, call.arguments[0]))
-		}),
-		newAdminCommand("list", "List tenants", cobra.NoArgs, func(call *adminCall) error {
-			return show(call, display.AddTenants)(call.client.ListTenants(call.ctx))
-		}),
+		newTenantCreateCommand(),
+		newTenantListCommand(),
 		newAdminCommand("show NAME", "Show a tenant's usage, limits and tokens", expectArguments(1, 1), func(call *adminCall) error {
 			return show(call, display.AddTenant)(call.client.GetTenant(call.ctx, call.arguments[0]))
 		}),
@@ -32,31 +28,53 @@ func newTenantsCommand() *cobra.Command {
 	)
 }
 
-func newTenantSetCommand() *cobra.Command {
-	var requestsPerSecond uint32
-	var isClusterWide, hasAtomicWrites bool
+func addTenantSettingFlags(command *cobra.Command, settings *admin.CreateTenantRequest, quota *byteSize) {
+	command.Flags().Uint32Var(&settings.RequestsPerSecond, "rate-limit", 0, "requests per second; 0 means unlimited")
+	command.Flags().BoolVar(&settings.IsRateLimitClusterWide, "cluster-wide", false, "apply the rate limit to all gateways together, not to each")
+	command.Flags().Var(quota, "quota", "total size of keys, values and metadata, such as 10GiB; 0 means unlimited")
+	command.Flags().StringVar(&settings.Title, "title", "", "title of its Workers KV namespace")
+	command.Flags().StringSliceVar(&settings.AllowedOrigins, "allowed-origins", nil, "origins whose pages may call the API, such as https://app.example.com, or *; empty disables CORS")
+	command.Flags().BoolVar(&settings.HasAtomicWrites, "atomic-writes", false, "permit atomic writes of several keys, and wait until one index group owns the tenant")
+	command.Flags().Var((*period)(&settings.History), "history", "keep replaced and deleted values this long, such as 24h or 7d; 0 discards them")
+}
+
+func newTenantCreateCommand() *cobra.Command {
+	var request admin.CreateTenantRequest
 	var quota byteSize
-	var history period
-	var title string
-	var origins []string
+	command := newAdminCommand("create NAME", "Create a tenant and show its first token, once", expectArguments(1, 1), func(call *adminCall) error {
+		request.Name, request.QuotaBytes = call.arguments[0], uint64(quota)
+		return show(call, display.AddCreatedTenant)(call.client.CreateConfiguredTenant(call.ctx, request))
+	})
+	addTenantSettingFlags(command, &request, &quota)
+	return command
+}
+
+func newTenantListCommand() *cobra.Command {
+	var cursor string
+	var limit int
+	command := newAdminCommand("list", "List tenants", cobra.NoArgs, func(call *adminCall) error {
+		return show(call, display.AddTenants)(call.client.GetTenantPage(call.ctx, cursor, limit))
+	})
+	command.Flags().IntVar(&limit, "limit", 0, "show one page with this many names, up to 10000; 0 means all")
+	command.Flags().StringVar(&cursor, "cursor", "", "continue after the page that had this cursor")
+	return command
+}
+
+func newTenantSetCommand() *cobra.Command {
+	var settings admin.CreateTenantRequest
+	var quota byteSize
 	command := newAdminCommand("set NAME", "Change a tenant's limits or title", expectArguments(1, 1), func(call *adminCall) error {
 		return show(call, display.AddTenant)(call.client.UpdateTenant(call.ctx, call.arguments[0], admin.UpdateTenantRequest{
-			RequestsPerSecond:      selectIfChanged(call.command, "rate-limit", requestsPerSecond),
-			IsRateLimitClusterWide: selectIfChanged(call.command, "cluster-wide", isClusterWide),
+			RequestsPerSecond:      selectIfChanged(call.command, "rate-limit", settings.RequestsPerSecond),
+			IsRateLimitClusterWide: selectIfChanged(call.command, "cluster-wide", settings.IsRateLimitClusterWide),
 			QuotaBytes:             selectIfChanged(call.command, "quota", uint64(quota)),
-			Title:                  selectIfChanged(call.command, "title", title),
-			History:                selectIfChanged(call.command, "history", admin.Duration(history)),
-			HasAtomicWrites:        selectIfChanged(call.command, "atomic-writes", hasAtomicWrites),
-			AllowedOrigins:         selectIfChanged(call.command, "allowed-origins", origins),
+			Title:                  selectIfChanged(call.command, "title", settings.Title),
+			History:                selectIfChanged(call.command, "history", settings.History),
+			HasAtomicWrites:        selectIfChanged(call.command, "atomic-writes", settings.HasAtomicWrites),
+			AllowedOrigins:         selectIfChanged(call.command, "allowed-origins", settings.AllowedOrigins),
 		}))
 	})
-	command.Flags().Uint32Var(&requestsPerSecond, "rate-limit", 0, "requests per second; 0 means unlimited")
-	command.Flags().BoolVar(&isClusterWide, "cluster-wide", false, "apply the rate limit to all gateways together, not to each")
-	command.Flags().Var(&quota, "quota", "total size of keys, values and metadata, such as 10GiB; 0 means unlimited")
-	command.Flags().StringVar(&title, "title", "", "title of its Workers KV namespace")
-	command.Flags().StringSliceVar(&origins, "allowed-origins", nil, "origins whose pages may call the API, such as https://app.example.com, or *; empty disables CORS")
-	command.Flags().BoolVar(&hasAtomicWrites, "atomic-writes", false, "permit atomic writes of several keys, and wait until one index group owns the tenant")
-	command.Flags().Var(&history, "history", "keep replaced and deleted values this long, such as 24h or 7d; 0 discards them")
+	addTenantSettingFlags(command, &settings, &quota)
 	command.MarkFlagsOneRequired("allowed-origins", "atomic-writes", "history", "rate-limit", "cluster-wide", "quota", "title")
 	return command
 }

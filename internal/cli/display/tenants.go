@@ -22,6 +22,10 @@ func AddTenants(table *Table, list *admin.TenantList) {
 	for _, tenant := range list.Tenants {
 		table.AddRow(tenant.Name, describeTenantState(&tenant), len(tenant.Tokens), formatQuota(tenant.QuotaBytes), describeRateLimit(&tenant))
 	}
+	if list.Cursor != "" {
+		table.AddRow()
+		table.AddRow("next page: --cursor " + list.Cursor)
+	}
 }
 
 func describeRateLimit(tenant *admin.Tenant) string {

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/hex"
 	"net/http"
 	"slices"
@@ -90,8 +89,7 @@ func (c *call) importTenant(saved *wire.Tenant, request *api.ImportDirectoryRequ
 	if saved.Id != 0 {
 		return saved.Id, nil
 	}
-	if err := cmp.Or(checkTenantName(saved.Name), c.checkAtomicWrites(saved.HasAtomicWrites), c.checkRateLimitScope(saved.IsRateLimitClusterWide),
-		c.checkOrigins(saved.AllowedOrigins), c.checkHistoryLevel(saved.HistorySeconds)); err != nil {
+	if err := c.checkNewTenant(saved); err != nil {
 		return 0, err
 	}
 	tenant := saved.CloneVT()

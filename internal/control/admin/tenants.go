@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"regexp"
@@ -81,27 +82,40 @@ func createTenant(c *call) (int, any, error) {
 	if err := c.decodeBody(&request); err != nil {
 		return 0, nil, err
 	}
-	if err := cmp.Or(checkTenantName(request.Name), checkTenantTitle(request.Title)); err != nil {
+	historySeconds, err := c.parseHistoryPeriod(&request.History)
+	tenant := &wire.Tenant{
+		Name: request.Name, Title: request.Title, Nonce: rand.Uint64(), RequestsPerSecond: request.RequestsPerSecond, QuotaBytes: request.QuotaBytes,
+		IsRateLimitClusterWide: request.IsRateLimitClusterWide, HasAtomicWrites: request.HasAtomicWrites, AllowedOrigins: request.AllowedOrigins,
+		HistorySeconds: *cmp.Or(historySeconds, new(uint32)),
+	}
+	if err := cmp.Or(err, c.checkNewTenant(tenant), checkTenantTitle(request.Title)); err != nil {
 		return 0, nil, err
 	}
 	if c.isCreatorOf(c.state.Tenants.FindDeleted(request.Name)) {
 		return 0, nil, root.Refuse(root.ReasonConflict, "tenant %q was created by an earlier attempt of this request, and then deleted", request.Name)
 	}
-	nonce := rand.Uint64()
-	err := c.proposeTenant(request, nonce)
+	err = c.proposeTenant(tenant)
 	if existing := c.state.Tenants.FindByName(request.Name); c.isCreatorOf(existing) {
-		nonce, err = existing.Nonce, nil
+		if tenant, err = existing, nil; tenant.HistorySeconds > 0 {
+			err = c.confirmHistoryPeriod(tenant.Id)
+		}
 	}
-	text, token := c.generateToken(nonce, false)
+	text, token := c.generateToken(tenant.Nonce, false)
 	return http.StatusCreated, api.CreateTenantResponse{Name: request.Name, Token: text, TokenID: token.Id}, c.confirmNameChange(request.Name, err)
 }
 
-func (c *call) proposeTenant(request api.CreateTenantRequest, nonce uint64) error {
+// checkNewTenant precedes the proposal of every created or imported tenant.
+func (c *call) checkNewTenant(tenant *wire.Tenant) error {
+	return cmp.Or(checkTenantName(tenant.Name), c.checkAtomicWrites(tenant.HasAtomicWrites), c.checkRateLimitScope(tenant.IsRateLimitClusterWide),
+		c.checkOrigins(tenant.AllowedOrigins), c.checkHistoryLevel(tenant.HistorySeconds))
+}
+
+func (c *call) proposeTenant(tenant *wire.Tenant) error {
 	if err := checkCapacityForTenant(c.state.Tenants.GetSize()); err != nil {
 		return err
 	}
-	_, token := c.generateToken(nonce, false)
-	tenant := &wire.Tenant{Name: request.Name, Title: request.Title, Nonce: nonce, Tokens: []*wire.Token{token}}
+	_, token := c.generateToken(tenant.Nonce, false)
+	tenant.Tokens = []*wire.Token{token}
 	return c.propose(&root.Command{RequiresUniqueTitle: true, Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
 }
 
@@ -111,14 +125,31 @@ func (c *call) isCreatorOf(tenant *wire.Tenant) bool {
 	return slices.ContainsFunc(tenant.GetTokens(), func(token *wire.Token) bool { return bytes.Equal(token.Hash, first.Hash) })
 }
 
+// listTenants keeps the tenants of one name in one page, so that a name is a stable cursor.
 func listTenants(c *call) (int, any, error) {
-	list := api.TenantList{Tenants: []api.Tenant{}}
-	for _, tenant := range c.state.Tenants.BuildDelta(0).Tenants {
-		if tenant.State == wire.TenantState_TENANT_STATE_ACTIVE || tenant.State == wire.TenantState_TENANT_STATE_DELETED {
-			list.Tenants = append(list.Tenants, c.describeTenant(tenant))
-		}
+	limit, err := c.parseLimit(math.MaxInt)
+	cursor := c.URL.Query().Get("cursor")
+	if cursor != "" && checkTenantName(cursor) != nil {
+		err = newCursorError(cursor)
 	}
-	slices.SortFunc(list.Tenants, func(a, b api.Tenant) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.State, b.State)) })
+	if err != nil {
+		return 0, nil, err
+	}
+	tenants := slices.DeleteFunc(c.state.Tenants.BuildDelta(0).Tenants, func(tenant *wire.Tenant) bool {
+		return tenant.Name <= cursor || tenant.State != wire.TenantState_TENANT_STATE_ACTIVE && tenant.State != wire.TenantState_TENANT_STATE_DELETED
+	})
+	slices.SortFunc(tenants, func(a, b *wire.Tenant) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.State, b.State)) })
+	list, nameCount := api.TenantList{Tenants: []api.Tenant{}}, 0
+	for _, tenant := range tenants {
+		if tenant.Name != cursor {
+			if nameCount == limit {
+				list.Cursor = cursor
+				break
+			}
+			cursor, nameCount = tenant.Name, nameCount+1
+		}
+		list.Tenants = append(list.Tenants, c.describeTenant(tenant))
+	}
 	return http.StatusOK, list, nil
 }
 

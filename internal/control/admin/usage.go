@@ -13,19 +13,36 @@ import (
 )
 
 const (
-	maxUsagePageSize   = 10_000
+	maxPageSize        = 10_000
 	busiestTenantCount = 10
 )
 
-func listUsage(c *call) (int, any, error) {
-	query := c.URL.Query()
-	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(maxUsagePageSize)))
-	if err != nil || limit < 1 || limit > maxUsagePageSize {
-		return 0, nil, root.Refuse(root.ReasonInvalid, "limit is %.40q, expected 1 to %d", query.Get("limit"), maxUsagePageSize)
+// parseLimit returns the size of a page.
+func (c *call) parseLimit(defaultLimit int) (int, error) {
+	text := c.URL.Query().Get("limit")
+	if text == "" {
+		return defaultLimit, nil
 	}
-	lastID, err := strconv.ParseUint(cmp.Or(query.Get("cursor"), "0"), 16, 64)
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 || limit > maxPageSize {
+		return 0, root.Refuse(root.ReasonInvalid, "limit is %.40q, expected 1 to %d", text, maxPageSize)
+	}
+	return limit, nil
+}
+
+func newCursorError(cursor string) error {
+	return root.Refuse(root.ReasonInvalid, "cursor is %.40q, expected the cursor of the previous page", cursor)
+}
+
+func listUsage(c *call) (int, any, error) {
+	limit, err := c.parseLimit(maxPageSize)
 	if err != nil {
-		return 0, nil, root.Refuse(root.ReasonInvalid, "cursor is %.40q, expected the cursor of the previous page", query.Get("cursor"))
+		return 0, nil, err
+	}
+	cursor := c.URL.Query().Get("cursor")
+	lastID, err := strconv.ParseUint(cmp.Or(cursor, "0"), 16, 64)
+	if err != nil {
+		return 0, nil, newCursorError(cursor)
 	}
 	remainingIDs := slices.DeleteFunc(c.state.Tenants.ListIDs(), func(tenantID uint64) bool { return tenantID <= lastID })
 	slices.Sort(remainingIDs)

@@ -89,7 +89,7 @@ func getTenantRoute(path []byte) httpio.Route {
 func getForwardedInput(method, path string) *httpio.Input {
 	input := &httpio.Input{HasBody: method != http.MethodDelete}
 	switch {
-	case path == "/v1/admin/usage":
+	case path == "/v1/admin/usage", method == http.MethodGet && path == "/v1/admin/tenants":
 		input.Parameters = []string{"cursor", "limit"}
 	case path == "/v1/admin/missing":
 		input.Parameters = []string{"cursor"}
