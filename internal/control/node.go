@@ -140,7 +140,7 @@ func (n *controlNode) openReplicas() (err error) {
 	options.Loop, options.Budget, options.Throttle = n.Loop, n.budget, pace.NewScaledThrottle(coreCount, n.budget.ObserveSaturationFactor)
 	options.RunAtLowPriority = budget.NewLowPriorityThreads().RunJob
 	options.BackgroundThrottle, options.UrgentThrottle = n.budget.NewThrottle(budget.Normal, coreCount), n.budget.NewThrottle(budget.Urgent, coreCount)
-	options.RecoveryThrottle = n.budget.NewRecoveryThrottle(coreCount)
+	options.RecoveryThrottle, options.ScanWorkerCount = n.budget.NewRecoveryThrottle(coreCount), (3*coreCount+3)/4
 	options.Transport = rpctransport.New(n.Client, func(nodeID uint32) (string, bool) {
 		address := n.Maps.Get().Nodes[nodeID].GetAddress()
 		if address == "" { // The map of an old disk lacks the voters that were added since.

@@ -19,19 +19,23 @@ import (
 //	consensus.json          format version, cluster id and node id
 //	consensus.lock
 //	log/                    the write-ahead log, which also names the current store of each group
-//	state/<group>-<store>/  one Pebble database per replica, and snapshots in transit
+//	state/<group>-<store>/  one Pebble database per replica
 //	archive/                log entries that a follower still needs; deleted at each start
+//	outgoing/               checkpoints that are being sent; deleted at each start
+//	staging/<group>/        the files of a snapshot that have arrived
 //	damaged/                the logs and stores that were set aside
 const (
-	formatVersion        = 2 // of a new directory; see RaiseFormatVersion
-	markerName           = "consensus.json"
-	lockName             = "consensus.lock"
-	logDirectoryName     = "log"
-	stateDirectoryName   = "state"
-	archiveDirectoryName = "archive"
-	damagedDirectoryName = "damaged"
-	storeNameFormat      = "%d-%016x"
-	maxMarkerBytes       = 4096
+	formatVersion         = 2 // of a new directory; see RaiseFormatVersion
+	markerName            = "consensus.json"
+	lockName              = "consensus.lock"
+	logDirectoryName      = "log"
+	stateDirectoryName    = "state"
+	archiveDirectoryName  = "archive"
+	outgoingDirectoryName = "outgoing"
+	stagingDirectoryName  = "staging"
+	damagedDirectoryName  = "damaged"
+	storeNameFormat       = "%d-%016x"
+	maxMarkerBytes        = 4096
 )
 
 type marker struct {

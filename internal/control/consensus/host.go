@@ -113,7 +113,8 @@ func (h *Host) recoverDirectory() error {
 	if err := h.directory.makeDirectory(h.directory.join(stateDirectoryName)); err != nil {
 		return err
 	}
-	return errors.Join(h.directory.removeUnusedStores(h.dormant), h.options.FS.RemoveAll(h.directory.join(archiveDirectoryName)))
+	return errors.Join(h.directory.removeUnusedStores(h.dormant), h.options.FS.RemoveAll(h.directory.join(archiveDirectoryName)),
+		h.options.FS.RemoveAll(h.directory.join(outgoingDirectoryName)))
 }
 
 // drawRandomID returns a value that does not repeat across restarts or disk rollbacks.

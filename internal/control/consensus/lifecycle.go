@@ -228,6 +228,7 @@ func (h *Host) RemoveReplica(groupID uint32) error {
 	if r != nil {
 		r.stop()
 	}
+	_ = h.options.FS.RemoveAll(h.directory.getStagingPath(groupID)) // They are only a cache.
 	h.mutex.Lock()
 	stored := h.dormant[groupID]
 	if r != nil {

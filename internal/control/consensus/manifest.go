@@ -51,6 +51,8 @@ func hasValidChecksum(data []byte) bool {
 	return len(data) >= crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:])
 }
 
+func stripChecksum(data []byte) []byte { return data[crc32.Size:] }
+
 func encodeLength(length int64) []byte {
 	return prependChecksum(binary.BigEndian.AppendUint64(nil, uint64(length)))
 }

@@ -57,6 +57,11 @@ type Options struct {
 	LogFileBytes       int   // size of one write-ahead log file; default about 16 MiB
 	RetainedLogBytes   int   // applied entries kept in memory per replica for slow followers; default 16 MiB
 	SnapshotChunkBytes int   // default 1 MiB
+	// FileChunkCount replaces SnapshotChunkBytes for snapshots of files. Their sizes depend on the timing of
+	// compactions, so a simulation replays only with a fixed number of chunks.
+	FileChunkCount int
+	// ScanWorkerCount goroutines share a scrub that a snapshot or a request waits for. Default: 1.
+	ScanWorkerCount int
 	// IsBlockCacheGrowing adds room for the filters and index blocks of large stores to BlockCacheBytes.
 	IsBlockCacheGrowing bool
 }
@@ -113,6 +118,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.LogFileBytes = cmp.Or(o.LogFileBytes, varyByNode(16<<20, o.NodeID))
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 16<<20)
 	o.SnapshotChunkBytes = cmp.Or(o.SnapshotChunkBytes, 1<<20)
+	o.ScanWorkerCount = max(o.ScanWorkerCount, 1)
 	return o, nil
 }
 

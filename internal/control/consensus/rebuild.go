@@ -25,6 +25,9 @@ type RecordAudit interface {
 	AddRecord(key, value []byte) (isDerived bool)
 	// IsConsistent reports whether the derived records agree with the primary ones.
 	IsConsistent() bool
+	// NewPart returns an empty audit for some of the records, which another goroutine may use. AddPart adds its result.
+	NewPart() RecordAudit
+	AddPart(part RecordAudit)
 }
 
 // tickRebuild runs under Host.mutex. It waits for the digests of slower voters as long as the snapshot gate does.

@@ -22,6 +22,12 @@ func (a *chainAudit) AddRecord(key, _ []byte) bool {
 
 func (a *chainAudit) IsConsistent() bool { return !a.hasDerivedRecord }
 
+func (a *chainAudit) NewPart() consensus.RecordAudit { return &chainAudit{} }
+
+func (a *chainAudit) AddPart(part consensus.RecordAudit) {
+	a.hasDerivedRecord = a.hasDerivedRecord || !part.IsConsistent()
+}
+
 func (m *chainMachine) StartAudit() consensus.RecordAudit { return &chainAudit{} }
 
 func (m *chainMachine) RebuildDerived(batch *pebble.Batch, _ uint64) error {

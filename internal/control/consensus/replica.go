@@ -34,6 +34,8 @@ type Replica struct {
 	lastReadStart       time.Time
 	hedgeIndex          uint64 // the entry whose commit hedgeTask checks, or 0
 	outgoing            *outgoingSnapshot
+	nextCheckpointTick  uint64
+	nextHandOverTick    uint64
 	incoming            incomingSnapshot
 	scrub               scrubState
 	archive             archiveFiles
@@ -132,12 +134,16 @@ func (r *Replica) SetPreferredSuccessors(nodeIDs []uint32) {
 }
 
 // TransferLeadership starts a transfer to the voter on nodeID. Only the leader accepts it, and only
-// for a voter that is responsive, nearly up to date and not known to be damaged or slow.
+// for a voter that is responsive, nearly up to date and not known to be damaged or slow. It waits for
+// the end of a large snapshot, which another leader would have to send from the start.
 func (r *Replica) TransferLeadership(nodeID uint32) error {
 	defer r.host.unlock()
 	node := r.lock()
 	if r.scrub.digests.hasUnreadableStore(nodeID) {
 		return fmt.Errorf("the last scrub could not read the store of group %d on node_id=%d", r.GroupID(), nodeID)
+	}
+	if r.outgoing.isLarge() || r.scrub.snapshotGate.hasLargePrefetch() {
+		return fmt.Errorf("the leader of group %d is sending a snapshot", r.GroupID())
 	}
 	return node.TransferLeadership(nodeID)
 }

@@ -23,6 +23,7 @@ func newReplica(h *Host, options ReplicaOptions) *Replica {
 		archive: archiveFiles{files: map[*protocol.Segment]segmentFile{}}, termRandom: *newRandom(),
 	}
 	r.status.Store(&Status{})
+	r.incoming.staging = stagingDirectory{fs: &checksummedFS{FS: h.options.FS}, path: h.directory.getStagingPath(options.GroupID)}
 	r.applyTask = h.options.Runtime.NewTask("apply", (&catchUp{replica: r}).runApplyTask)
 	r.snapshotTask = h.options.Runtime.NewTask("snapshot", r.runSnapshotTask)
 	r.scrubTask = h.options.Runtime.NewTask("scrub", r.runScrubTask)
@@ -87,7 +88,8 @@ func (r *Replica) receive(e *protocol.Envelope) {
 
 func (r *Replica) tick() {
 	r.markDirty().Tick()
-	r.tickSnapshots()
+	r.tickIncomingSnapshot()
+	r.tickOutgoingSnapshot()
 	r.tickScrub()
 	if len(r.applyQueue.items) > 0 || r.machineStore.isDamaged.Load() {
 		r.applyTask.Schedule(r.getApplyDelay())

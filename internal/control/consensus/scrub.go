@@ -28,19 +28,20 @@ const (
 // Replicas that have applied the same entries must therefore have identical records.
 type scrubState struct {
 	// Guarded by Host.mutex.
-	tickCount      uint64
-	dueTick        uint64     // when this replica, if it leads, starts the next scrub
-	retryTicks     uint64     // the interval after a scrub that a responsive voter has not finished
-	scannedIndex   uint64     // the entry of the scan in progress, or 0
-	pending        *scrubScan // waits for the scrub task
-	digests        digestTable
-	canConfirmCopy bool // at the last tick
-	snapshotGate   snapshotGate
-	periodicTick   uint64 // the dueTick that the last scrub entry set
-	slowDigestTick uint64 // when a voter with the smallest budget has finished the last scan
-	rebuildTick    uint64 // when this replica, if it leads, proposes a rebuild
-	rebuiltIndex   uint64 // the last rebuild entry, or the scrub for which this replica proposed one
-	isReplacing    bool   // the store was set aside, and no snapshot is installed yet
+	tickCount        uint64
+	dueTick          uint64     // when this replica, if it leads, starts the next scrub
+	retryTicks       uint64     // the interval after a scrub that a responsive voter has not finished
+	scannedIndex     uint64     // the entry of the scan in progress, or 0
+	pending          *scrubScan // waits for the scrub task
+	digests          digestTable
+	canConfirmCopy   bool // at the last tick
+	snapshotGate     snapshotGate
+	resumptionPermit resumptionPermit
+	periodicTick     uint64 // the dueTick that the last scrub entry set
+	slowDigestTick   uint64 // when a voter with the smallest budget has finished the last scan
+	rebuildTick      uint64 // when this replica, if it leads, proposes a rebuild
+	rebuiltIndex     uint64 // the last rebuild entry, or the scrub for which this replica proposed one
+	isReplacing      bool   // the store was set aside, and no snapshot is installed yet
 
 	initialDoubts []uint64 // unrecordedCopies and unverifiedTables, if they apply to the store that the replica starts with
 
@@ -142,6 +143,10 @@ func (r *Replica) proposeScrub(entry string) (isAppended bool) {
 // startScrub follows the commit of a scrub entry on the apply task. It supersedes a scan in progress.
 func (r *Replica) startScrub(entry protocol.Committed) {
 	scan := newScrubScan(r.machineStore, r.host.options.FS, entry.Index, string(entry.Data) != scrubEntry)
+	scan.isSummed, scan.startedAt = entry.HasChecksum(), r.host.options.Runtime.Now()
+	if scan.isUrgent {
+		scan.workerCount = r.host.options.ScanWorkerCount
+	}
 	scan.checkedKinds = r.options.Machine.ListCheckedKinds()
 	if r.options.Derived != nil {
 		scan.audit = r.options.Derived.StartAudit()
@@ -196,7 +201,7 @@ func (s *scrubState) replaceScan(scan *scrubScan) {
 }
 
 func (r *Replica) completeScan(scan *scrubScan, err error) {
-	digest := protocol.Digest{Index: scan.index, Hash: scan.hash.Sum64(), PrimaryHash: scan.primaryHash.Sum64()}
+	digest := protocol.Digest{Index: scan.index, Hash: scan.hash, PrimaryHash: scan.primaryHash}
 	if err != nil {
 		r.logger.Error("the scrub cannot read the store", "index", scan.index, "error", err)
 		digest = protocol.Digest{Index: scan.index, IsUnreadable: true}
@@ -204,6 +209,9 @@ func (r *Replica) completeScan(scan *scrubScan, err error) {
 		r.logger.Error("the records of the store contradict each other", "index", scan.index)
 		digest.IsInconsistent = true
 		digest.Hash ^= r.ID() // so that copies of the store conflict, and never confirm each other
+	}
+	if scan.isUrgent {
+		r.logger.Info("finished an urgent scrub", "index", scan.index, "duration", r.host.options.Runtime.Now().Sub(scan.startedAt))
 	}
 	r.lock()
 	defer r.host.unlock()
@@ -234,7 +242,7 @@ func (r *Replica) scheduleRetry() {
 // resetScrub discards what the replica knows about its previous store. The caller holds Host.mutex.
 func (r *Replica) resetScrub() {
 	r.restoreFindings()
-	r.scrub.snapshotGate = snapshotGate{}
+	r.scrub.snapshotGate, r.scrub.resumptionPermit = snapshotGate{}, resumptionPermit{}
 	if r.scrub.scannedIndex != 0 {
 		r.scrub.scannedIndex = 0
 		r.scrubTask.Schedule(0)

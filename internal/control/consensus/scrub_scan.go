@@ -1,18 +1,21 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/corvane/certkv/internal/control/consensus/protocol"
 	"github.com/corvane/certkv/internal/platform/fileutil"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -26,6 +29,7 @@ const (
 // The files come first and bypass the database, in which a failed read would stop the replica at once.
 type scrubScan struct {
 	index        uint64
+	startedAt    time.Time
 	isUrgent     bool
 	store        *Store // holds one reference
 	view         *pebble.Snapshot
@@ -33,22 +37,21 @@ type scrubScan struct {
 	audit        RecordAudit // may be nil
 	checkedKinds []byte
 
+	// isSummed selects the digest of feature level 3, a sum over the records, so that workers can share them.
+	isSummed    bool
+	workerCount int
+
 	hasListedTables bool
-	tablePaths      []string // not yet verified
-	nextKey         []byte
-	hash            *xxhash.Digest
-	primaryHash     *xxhash.Digest
-	buffer          []byte
-	primaryBuffer   []byte
+	tablePaths      []string      // not yet verified
+	parts           []*recordPart // not yet hashed
+	// The digest, once parts is empty.
+	hash, primaryHash uint64
 }
 
 // newScrubScan requires that index is the last entry applied to store.
 func newScrubScan(store *Store, fs vfs.FS, index uint64, isUrgent bool) *scrubScan {
 	store.Retain()
-	return &scrubScan{
-		index: index, isUrgent: isUrgent, store: store, view: store.DB.NewSnapshot(), fs: fs,
-		nextKey: []byte{ReservedKeyPrefix + 1}, hash: xxhash.New(), primaryHash: xxhash.New(),
-	}
+	return &scrubScan{index: index, isUrgent: isUrgent, store: store, view: store.DB.NewSnapshot(), fs: fs, workerCount: 1}
 }
 
 // close accepts a nil receiver.
@@ -59,29 +62,49 @@ func (s *scrubScan) close() {
 	}
 }
 
-// runStep verifies the MANIFEST or one table, or hashes about scanStepBytes.
+// runStep verifies the MANIFEST, or has each worker verify one table or hash about scanStepBytes.
 func (s *scrubScan) runStep(throttle *pace.Throttle) (byteCount int64, isDone bool, err error) {
 	switch {
 	case !s.hasListedTables:
 		s.hasListedTables = true
 		s.tablePaths, err = s.store.listTablePaths()
-		return 0, false, errors.Join(err, s.store.manifest.Load().verifyRecords(s.fs))
+		return 0, false, errors.Join(err, s.divideRecords(), s.store.manifest.Load().verifyRecords(s.fs))
 	case len(s.tablePaths) > 0:
-		path := s.tablePaths[0]
-		s.tablePaths = s.tablePaths[1:]
-		throttle.Run(func(work *pace.Work) { byteCount, err = s.verifyTable(path, work) })
-		if err != nil {
-			err = fmt.Errorf("table=%s: %w", path, err)
-		}
+		paths := s.tablePaths[:min(len(s.tablePaths), s.workerCount)]
+		s.tablePaths = s.tablePaths[len(paths):]
+		byteCount, err = runWorkers(throttle, paths, func(path string, work *pace.Work) (int64, error) {
+			byteCount, err := s.verifyTable(path, work)
+			if err != nil {
+				err = fmt.Errorf("table=%s: %w", path, err)
+			}
+			return byteCount, err
+		})
 		return byteCount, false, err
 	default:
-		throttle.Run(func(work *pace.Work) { byteCount, isDone, err = s.hashRecords(work) })
-		if isDone && err == nil {
+		if byteCount, err = s.hashParts(throttle); len(s.parts) == 0 && err == nil {
 			// A wrong record that has been overwritten leaves a wrong sum, which the receiver of a snapshot would refuse.
 			_, _, err = verifyChecksum(s.view, s.checkedKinds)
 		}
-		return byteCount, isDone, err
+		return byteCount, len(s.parts) == 0, err
 	}
+}
+
+// runWorkers processes all jobs concurrently, and returns the sum of their results.
+func runWorkers[Job any](throttle *pace.Throttle, jobs []Job, process func(Job, *pace.Work) (int64, error)) (int64, error) {
+	var workers sync.WaitGroup
+	var totalBytes atomic.Int64
+	errs := make([]error, len(jobs))
+	for index, job := range jobs {
+		workers.Go(func() {
+			throttle.Run(func(work *pace.Work) {
+				var byteCount int64
+				byteCount, errs[index] = process(job, work)
+				totalBytes.Add(byteCount)
+			})
+		})
+	}
+	workers.Wait()
+	return totalBytes.Load(), errors.Join(errs...)
 }
 
 func (s *Store) listTablePaths() (paths []string, err error) {
@@ -103,7 +126,8 @@ func (s *scrubScan) verifyTable(path string, work *pace.Work) (byteCount int64, 
 		return 0, err
 	}
 	fileutil.DropCachedPages(file)
-	readable, err := sstable.NewSimpleReadable(throttledReader{file, work})
+	buffered := &sequentialReader{File: file, work: work}
+	readable, err := sstable.NewSimpleReadable(buffered)
 	if err != nil {
 		return 0, errors.Join(err, file.Close())
 	}
@@ -112,60 +136,32 @@ func (s *scrubScan) verifyTable(path string, work *pace.Work) (byteCount int64, 
 		return 0, errors.Join(err, readable.Close())
 	}
 	if err = reader.ValidateBlockChecksums(); err == nil {
-		err = s.store.tables.addMissingChecksums(path, throttledReader{file, work}, readable.Size())
+		err = s.store.tables.addMissingChecksums(path, buffered, readable.Size())
 	}
 	return readable.Size(), errors.Join(err, reader.Close())
 }
 
-// hashRecords opens an iterator per step, because an open one pins memtables and obsolete tables.
-func (s *scrubScan) hashRecords(work *pace.Work) (byteCount int64, isDone bool, err error) {
-	iterator, err := s.view.NewIter(&pebble.IterOptions{LowerBound: s.nextKey})
-	if err != nil {
-		return 0, false, err
-	}
-	iterator.First()
-	s.buffer, err = appendRecords(s.buffer[:0], iterator, scanStepBytes, work)
-	_, _ = s.hash.Write(s.buffer) // It never fails.
-	_, _ = s.primaryHash.Write(s.auditRecords(s.buffer))
-	if isDone = !iterator.Valid(); !isDone {
-		s.nextKey = slices.Clone(iterator.Key())
-	}
-	return int64(len(s.buffer)), isDone, errors.Join(err, iterator.Close())
-}
-
-// auditRecords returns the primary ones of encoded records.
-func (s *scrubScan) auditRecords(encoded []byte) []byte {
-	if s.audit == nil {
-		return encoded
-	}
-	s.primaryBuffer = s.primaryBuffer[:0]
-	for records := protocol.NewDecoder(encoded); records.HasMore(); {
-		if key, value := records.ReadBytes(), records.ReadBytes(); !s.audit.AddRecord(key, value) {
-			s.primaryBuffer = protocol.AppendBytes(protocol.AppendBytes(s.primaryBuffer, key), value)
-		}
-	}
-	return s.primaryBuffer
-}
-
-// appendRecords appends keys and values from the position of iterator, until data has targetBytes.
-func appendRecords(data []byte, iterator *pebble.Iterator, targetBytes int, work *pace.Work) ([]byte, error) {
-	for ; iterator.Valid() && len(data) < targetBytes; iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if err != nil {
-			return nil, err
-		}
-		data = protocol.AppendBytes(protocol.AppendBytes(data, iterator.Key()), value)
-		work.CountStep()
-	}
-	return data, iterator.Error()
-}
-
-type throttledReader struct {
+// sequentialReader turns the reads of a table's blocks, which mostly follow each other, into a few large ones.
+type sequentialReader struct {
 	vfs.File
-	work *pace.Work
+	work   *pace.Work
+	buffer []byte
+	offset int64 // of buffer
 }
 
-func (r throttledReader) ReadAt(data []byte, offset int64) (int, error) {
+func (r *sequentialReader) ReadAt(data []byte, offset int64) (int, error) {
 	r.work.CountStep()
-	return r.File.ReadAt(data, offset)
+	if offset < r.offset || offset+int64(len(data)) > r.offset+int64(len(r.buffer)) {
+		info, err := r.Stat()
+		if err != nil {
+			return 0, err
+		}
+		byteCount := max(len(data), int(min(tableBufferBytes, info.Size()-offset)))
+		r.buffer, r.offset = slices.Grow(r.buffer[:0], byteCount)[:byteCount], offset
+		if count, err := r.File.ReadAt(r.buffer, offset); count < byteCount {
+			r.buffer = nil
+			return 0, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+	}
+	return copy(data, r.buffer[offset-r.offset:]), nil
 }

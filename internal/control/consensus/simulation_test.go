@@ -53,6 +53,7 @@ func newFaultSimulation(t *testing.T, seed uint64) *faultSimulation {
 	s.simulator.FrameDelays, s.simulator.TaskDelay = s.drawFrameDelays, s.drawTaskDelay
 	s.cluster = newCluster(t, s.simulator, len(s.targetNodes), simulatedGroupCount, func(options *consensus.Options) {
 		useSmallLimits(options)
+		options.FileChunkCount = 12
 		options.Runtime = consensustest.ReplayableRuntime{Runtime: options.Runtime}
 	})
 	s.entryBytes = 100

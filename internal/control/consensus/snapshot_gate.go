@@ -1,10 +1,18 @@
 package consensus
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/corvane/certkv/internal/control/consensus/protocol"
+)
 
 const (
 	// snapshotPermitTicks is how long one scrub permits snapshots to start.
 	snapshotPermitTicks = 100
+	// resumptionPermitTicks is how long a large snapshot that was interrupted may resume without another scrub.
+	resumptionPermitTicks = 300
+	// prefetchDelayTicks spare a small store, whose scrub ends sooner, a second checkpoint.
+	prefetchDelayTicks = 2
 	// A leader waits for a second digest for digestTimeoutTicks, plus digestTimeoutFactor times its own scan.
 	digestTimeoutTicks  = 20
 	digestTimeoutFactor = 3
@@ -25,6 +33,41 @@ type snapshotGate struct {
 	appliedIndex  uint64 // at the proposal of the scrub; 0 before it
 	deadlineTick  uint64
 	timeoutFactor uint64 // the multiple of the leader's own scan
+
+	prefetchTick    uint64
+	hasPrefetched   bool
+	isPrefetchLarge bool
+}
+
+func (g *snapshotGate) hasLargePrefetch() bool { return g.isWaiting && g.isPrefetchLarge }
+
+// resumptionPermit admits the snapshot to one receiver again.
+type resumptionPermit struct{ receiverID, endTick uint64 }
+
+func (s *scrubState) hasPermit(receiverID uint64) bool {
+	return s.tickCount < s.snapshotGate.permitEndTick || receiverID == s.resumptionPermit.receiverID && s.tickCount < s.resumptionPermit.endTick
+}
+
+func (s *scrubState) needsPrefetch(receiverID uint64) bool {
+	gate := &s.snapshotGate
+	return gate.isWaiting && gate.receiverID == receiverID && !gate.hasPrefetched && s.tickCount >= gate.prefetchTick
+}
+
+// recordTransfer follows the end of a transfer.
+func (s *scrubState) recordTransfer(transfer *outgoingSnapshot) {
+	switch gate := &s.snapshotGate; {
+	case transfer.kind == protocol.ChunkOfPrefetch:
+		gate.hasPrefetched, gate.isPrefetchLarge = gate.hasPrefetched || transfer.isDelivered, gate.isPrefetchLarge || transfer.isLarge()
+	case transfer.isDelivered:
+		s.dueTick, s.resumptionPermit = 0, resumptionPermit{} // The next scrub verifies the copy.
+	case transfer.kind == protocol.ChunkOfFiles && transfer.isLarge():
+		s.resumptionPermit = resumptionPermit{transfer.to, s.tickCount + resumptionPermitTicks}
+	}
+}
+
+// recordFailedRead makes the next transfer wait for a scrub, which finds out whether the store is damaged.
+func (s *scrubState) recordFailedRead() {
+	s.snapshotGate.permitEndTick, s.snapshotGate.hasPrefetched, s.resumptionPermit = 0, true, resumptionPermit{}
 }
 
 // admitSnapshot reports whether a snapshot may start now. It does not call the protocol, which retries every tick.
@@ -33,13 +76,16 @@ func (s *scrubState) admitSnapshot(receiverID uint64, voters []uint64) bool {
 	if len(s.digests.listConflicts(voters)) > 0 {
 		return false
 	}
-	if s.tickCount < gate.permitEndTick {
+	if s.hasPermit(receiverID) {
 		s.digests.addUnconfirmedCopy(receiverID, s.scannedIndex)
 		s.canConfirmCopy = false
 		return true
 	}
 	if !gate.isWaiting {
-		*gate = snapshotGate{isWaiting: true, receiverID: receiverID, deadlineTick: s.tickCount + digestTimeoutTicks, timeoutFactor: digestTimeoutFactor}
+		*gate = snapshotGate{
+			isWaiting: true, receiverID: receiverID, deadlineTick: s.tickCount + digestTimeoutTicks, timeoutFactor: digestTimeoutFactor,
+			prefetchTick: s.tickCount + prefetchDelayTicks,
+		}
 	}
 	return false
 }

@@ -175,6 +175,10 @@ func (s *Store) saveValue(key string, value []byte) error {
 	if err := s.DB.Set([]byte(key), value, pebble.NoSync); err != nil {
 		return err
 	}
+	return s.flushWithTimeout()
+}
+
+func (s *Store) flushWithTimeout() error {
 	ctx, cancel := context.WithTimeout(context.Background(), damagedFlushTimeout)
 	defer cancel()
 	return s.flushMemtables(ctx.Done())

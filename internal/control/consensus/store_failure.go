@@ -65,7 +65,7 @@ func (g *manifestGuard) Unwrap() vfs.FS { return g.FS }
 func (g *manifestGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := g.FS.Create(name, category)
 	lengthPath, isManifest := getLengthPath(g.FS, name)
-	if err != nil || !isManifest {
+	if err != nil || !isManifest || isInCheckpoint(g.FS, name) {
 		return file, err
 	}
 	lengthFile, err := g.FS.Create(lengthPath, category)

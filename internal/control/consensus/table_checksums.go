@@ -52,7 +52,7 @@ func (fs *checksummedFS) loadChecksums(path string) (isKnown bool, err error) {
 	if !hasValidChecksum(data) {
 		return false, err
 	}
-	fs.checksumsByPath.Store(path, data[crc32.Size:])
+	fs.checksumsByPath.Store(path, stripChecksum(data))
 	return true, nil
 }
 
@@ -68,11 +68,15 @@ func (s *Store) hasUnverifiedTable() bool {
 func (fs *checksummedFS) saveChecksums(path string, checksums []byte) error {
 	fs.checksumsByPath.Store(path, checksums)
 	checksumsPath, _ := getChecksumsPath(path)
-	file, err := fs.FS.Create(checksumsPath, vfs.WriteCategoryUnspecified)
+	return writeSyncedFile(fs.FS, checksumsPath, prependChecksum(checksums))
+}
+
+func writeSyncedFile(fs vfs.FS, path string, data []byte) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(prependChecksum(checksums))
+	_, err = file.Write(data)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
@@ -111,13 +115,29 @@ func (fs *checksummedFS) Open(path string, options ...vfs.OpenOption) (vfs.File,
 	return &verifiedTable{file, fs, path}, nil
 }
 
-// Link gives an ingested table its name in the store.
+// Link gives an ingested table its name in the store, or adds a table to a checkpoint, which does not outlast the process.
 func (fs *checksummedFS) Link(oldPath, newPath string) error {
-	err := fs.FS.Link(oldPath, newPath)
-	if checksums, isKnown := fs.getChecksums(oldPath); err == nil && isKnown {
-		return fs.saveChecksums(newPath, checksums)
+	if _, err := fs.loadChecksums(oldPath); isResourceShortage(err) {
+		return err
 	}
-	return err
+	checksums, isKnown := fs.getChecksums(oldPath)
+	if err := fs.FS.Link(oldPath, newPath); err != nil || !isKnown {
+		return err
+	}
+	if isInCheckpoint(fs, newPath) {
+		fs.checksumsByPath.Store(newPath, checksums)
+		return nil
+	}
+	return fs.saveChecksums(newPath, checksums)
+}
+
+func (fs *checksummedFS) RemoveAll(directoryPath string) error {
+	for path := range fs.checksumsByPath.Range {
+		if fs.PathDir(path.(string)) == directoryPath {
+			fs.checksumsByPath.Delete(path)
+		}
+	}
+	return fs.FS.RemoveAll(directoryPath)
 }
 
 func (fs *checksummedFS) Remove(path string) error {

@@ -159,10 +159,19 @@ func TestSnapshotDoesNotSpreadBlocksOfAnOlderTable(t *testing.T) {
 	f.ingestTable()
 	path, _ := f.readNewestTable()
 	f.overwriteRange(path, older[12<<10:28<<10], 12<<10)
-	f.store.Retain()
-	snapshot := &outgoingSnapshot{store: f.store}
-	defer snapshot.close()
-	_, _, err := snapshot.readChunk(1<<20, nil)
+	options := &Options{SnapshotChunkBytes: 1 << 20}
+	files := &checkpointReader{store: f.store, path: "test" + checkpointSuffix, options: options}
+	defer files.close()
+	_, _, err := files.readChunk(nil)
+	require.NoError(t, err)
+	staging := stagingDirectory{fs: &checksummedFS{FS: vfs.NewMem()}}
+	_, _, err = files.readChunk(staging.listMissingFiles(files.files))
+	require.ErrorIs(t, err, errStoreDamaged)
+	require.False(t, f.store.isDamaged.Load(), "only a scrub decides to replace the store")
+
+	records := &recordReader{store: f.store, options: options}
+	defer records.close()
+	_, _, err = records.readChunk(nil)
 	require.ErrorIs(t, err, errStoreDamaged)
 }
 

@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// recoveryCoreFactor makes the full rate of a recovery half of the cores.
-	recoveryCoreFactor = 2
+	// recoveryCoreFactor makes the full rate of a recovery three quarters of the cores.
+	recoveryCoreFactor = 3
 	// The minimum share of a recovery doubles at each recoveryDoublingInterval, from MinShare to maxRecoveryFloor.
-	recoveryDoublingInterval = 4 * time.Second
-	maxRecoveryFloor         = 1.0 / 2
+	recoveryDoublingInterval = 3 * time.Second
+	maxRecoveryFloor         = 2.0 / 3
 	// Work after a longer pause than recoveryIdleTimeout belongs to a new recovery.
 	recoveryIdleTimeout = 10 * time.Second
 )

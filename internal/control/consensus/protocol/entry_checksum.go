@@ -61,6 +61,9 @@ func VerifyEntries(entries ...*pb.Entry) error {
 	return nil
 }
 
+// HasChecksum reports that the entry was appended at feature level 3 or later.
+func (c Committed) HasChecksum() bool { return hasChecksumMarker(c.entry) }
+
 func hasChecksumMarker(entry *pb.Entry) bool {
 	return len(entry.Data) >= checksumHeaderBytes && string(entry.Data[:len(checksumMarker)]) == checksumMarker
 }

@@ -42,17 +42,33 @@ type Report struct {
 // Confirmation tells an empty replica that it was a member at some time after its Poll.
 type Confirmation struct{ Nonce uint64 }
 
+// ChunkKind is the format of a snapshot.
+type ChunkKind uint64
+
+// The kinds after ChunkOfRecords need feature level 3.
+const (
+	ChunkOfRecords ChunkKind = iota
+	ChunkOfFiles
+	// ChunkOfPrefetch has files that the receiver keeps for a later snapshot, and does not install.
+	ChunkOfPrefetch
+)
+
 // Chunk is a part of a snapshot. Sequence counts from 0.
 type Chunk struct {
 	TransferID, Sequence, Term uint64
 	IsLast                     bool
 	Data                       []byte
+	Kind                       ChunkKind
 }
 
 // ChunkReply acknowledges a Chunk, or ends its transfer.
 type ChunkReply struct {
 	TransferID, Sequence uint64
 	IsRejected           bool
+	// FasterSender is 0, or a node of whose files the receiver lacks far fewer bytes. Only a chunk with files gets one.
+	FasterSender uint32
+	// MissingFiles are indexes into the catalog, in the answer to that.
+	MissingFiles []uint64
 }
 
 // Digest is the result of the sender's scrub of its state as of the log entry Index.
@@ -91,6 +107,8 @@ const (
 	kindConflict
 	kindDigest
 	kindProbe // from feature level 3 on
+	kindFileChunk
+	kindFileChunkReply
 )
 
 const (
@@ -136,6 +154,12 @@ func AppendEnvelope(frame []byte, e *Envelope) []byte {
 		return AppendMembership(AppendUints(frame, kindReport, r.Nonce, r.Term, r.Last.Term, r.Last.Index), r.Membership)
 	case e.Confirmation != nil:
 		return AppendUints(frame, kindConfirmation, e.Confirmation.Nonce)
+	case e.Chunk != nil && e.Chunk.Kind != ChunkOfRecords:
+		c := e.Chunk
+		return AppendUints(AppendBytes(AppendUints(frame, kindFileChunk, c.TransferID, c.Sequence, c.Term, encodeBool(c.IsLast)), c.Data), uint64(c.Kind))
+	case e.ChunkReply != nil && (e.ChunkReply.FasterSender != 0 || len(e.ChunkReply.MissingFiles) > 0):
+		r := e.ChunkReply
+		return AppendIDs(AppendUints(frame, kindFileChunkReply, r.TransferID, r.Sequence, encodeBool(r.IsRejected), uint64(r.FasterSender)), r.MissingFiles)
 	case e.Chunk != nil:
 		c := e.Chunk
 		return AppendBytes(AppendUints(frame, kindChunk, c.TransferID, c.Sequence, c.Term, encodeBool(c.IsLast)), c.Data)
@@ -175,9 +199,14 @@ func (d *Decoder) readEnvelope() Envelope {
 	case kindLost:
 		e.Lost = d.ReadIDs()
 	case kindChunk:
-		e.Chunk = &Chunk{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, bytes.Clone(d.ReadBytes())}
+		e.Chunk = &Chunk{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, bytes.Clone(d.ReadBytes()), ChunkOfRecords}
+	case kindFileChunk:
+		e.Chunk = &Chunk{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, bytes.Clone(d.ReadBytes()), ChunkKind(d.ReadUint())}
+		d.require(e.Chunk.Kind == ChunkOfFiles || e.Chunk.Kind == ChunkOfPrefetch)
 	case kindChunkReply:
-		e.ChunkReply = &ChunkReply{d.ReadUint(), d.ReadUint(), d.ReadUint() != 0}
+		e.ChunkReply = &ChunkReply{TransferID: d.ReadUint(), Sequence: d.ReadUint(), IsRejected: d.ReadUint() != 0}
+	case kindFileChunkReply:
+		e.ChunkReply = &ChunkReply{d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, uint32(d.ReadUint()), d.ReadIDs()}
 	case kindDigest:
 		e.Digest = &DigestReport{Digest{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, d.ReadUint() != 0}, d.ReadIDs()}
 	default:

@@ -23,8 +23,10 @@ func makeEnvelopes() []Envelope {
 		{Report: &Report{1, 2, Position{3, 4}, Membership{5, []uint64{6, 7}, []uint64{8}, []uint64{9}}}},
 		{Confirmation: &Confirmation{7}},
 		{Lost: []uint64{1, 1 << 40}},
-		{Chunk: &Chunk{1, 2, 3, true, []byte("data")}},
-		{ChunkReply: &ChunkReply{1, 2, true}},
+		{Chunk: &Chunk{1, 2, 3, true, []byte("data"), ChunkOfRecords}},
+		{Chunk: &Chunk{1, 2, 3, true, []byte("data"), ChunkOfPrefetch}},
+		{ChunkReply: &ChunkReply{1, 2, true, 0, nil}},
+		{ChunkReply: &ChunkReply{1, 2, false, 3, []uint64{0, 4}}},
 		{Probe: &Probe{1, true, false, 2, 3, 4}},
 		{From: 1, To: 2, Raft: &pb.Message{
 			Type: pb.MsgApp.Enum(), Term: new(uint64(4)), LogTerm: new(uint64(3)), Index: new(uint64(9)), Commit: new(uint64(8)),
@@ -40,8 +42,8 @@ func TestFrameRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	clear(frame)
 	require.Equal(t, int64(-12), unixMillis)
-	require.Equal(t, expected[:7], actual[:7])
-	m := actual[7].Raft
+	require.Equal(t, expected[:9], actual[:9])
+	m := actual[9].Raft
 	require.Equal(t, []uint64{1, 2, 4, 3, 9, 8}, []uint64{m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit()})
 	require.Equal(t, []byte("a"), m.GetEntries()[0].GetData())
 	require.Equal(t, uint64(11), m.GetEntries()[1].GetIndex())

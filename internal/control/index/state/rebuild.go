@@ -78,6 +78,11 @@ func (a *recordAudit) addToSum(key, value []byte, sign int64) {
 // AddRecord counts the journal as derived, because it holds the usage.
 func (a *recordAudit) AddRecord(key, value []byte) (isDerived bool) {
 	switch {
+	case key[0] == store.HeadPrefix: // Unlike listNeededRecords, this iterator is inlined, and allocates nothing.
+		a.missingHeadCount--
+		for secondaryKey, secondaryValue := range a.encoder.ListRecords(key[1:], a.codec.Summarize(key[1:], value), store.IsCompactHead(value)) {
+			a.addToSum(secondaryKey, secondaryValue, 1)
+		}
 	case slices.Contains(primaryPrefixes, key[0]):
 		a.missingHeadCount--
 		for secondaryKey, secondaryValue := range a.listNeededRecords(key, value) {

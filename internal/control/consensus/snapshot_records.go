@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,7 +12,46 @@ import (
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
+// Below feature level 3, a snapshot is the sequence of a store's records, because earlier releases receive no files.
+
 const snapshotTableBytes = 32 << 20
+
+// recordReader reads the keys and values of one view of a store. The host's own keys carry the snapshot's metadata.
+type recordReader struct {
+	store    *Store
+	options  *Options
+	iterator *pebble.Iterator
+}
+
+func (r *recordReader) readChunk([]uint64) (data []byte, isLast bool, err error) {
+	if r.iterator == nil {
+		if r.iterator, err = r.store.DB.NewIter(nil); err != nil {
+			return nil, false, err
+		}
+		r.iterator.First()
+	}
+	r.options.RecoveryThrottle.Run(func(work *pace.Work) {
+		_, err = visitRecords(r.iterator, int64(r.options.SnapshotChunkBytes), work, func(key, value []byte) { data = appendRecord(data, key, value) })
+	})
+	r.store.isDamagedBy(err)
+	return data, !r.iterator.Valid(), err
+}
+
+func (r *recordReader) close() {
+	if r.iterator != nil {
+		_ = r.iterator.Close() // readChunk has reported its error.
+	}
+}
+
+func (r *Replica) storeRecords(chunk *protocol.Chunk) (err error) {
+	s := &r.incoming
+	if chunk.Sequence == 0 {
+		if s.store, err = r.host.createStore(r.GroupID()); err != nil {
+			return err
+		}
+	}
+	return s.loader.writeChunk(s.store, chunk, r.host.options.RecoveryThrottle)
+}
 
 // tableLoader fills an empty store with sorted records. It writes them as tables of the last level, so
 // they pass through no memtable and no compaction.
