@@ -107,7 +107,7 @@ func (w *world) verifyGroups() (err error) {
 			return fmt.Errorf("%s has no process or two, expected one", n.name)
 		}
 	}
-	if move.Number != 0 && !move.IsFinished {
+	if move.Number != 0 && !move.IsFinished || slices.ContainsFunc(move.ConcurrentMoves, func(other *wire.MoveRecord) bool { return !other.IsFinished }) {
 		err = fmt.Errorf("range move %v is unfinished", move)
 	}
 	for _, groupID := range slices.Sorted(maps.Keys(newest.Map.Groups)) {

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/control/consensus"
 	"github.com/corvane/certkv/internal/control/index"
+	"github.com/corvane/certkv/internal/control/rangemove"
 	"github.com/corvane/certkv/internal/control/root"
 )
 
@@ -124,16 +125,27 @@ func (l *rootLeader) moveRanges(ctx context.Context) {
 		case l.history.isClosed && l.drawChance(0.1):
 			needsResume = l.Mover.RepairSuspendedGroups(ctx) != nil
 		case l.history.isLoadEnabled && l.drawChance(l.faults.moveRate):
-			keys := l.history.keys
-			first := l.random.IntN(len(keys))
-			span := &wire.Span{Start: keys[first], End: append(slices.Clone(pickElement(l.world, keys[first:])), 0)}
-			needsResume = l.Mover.MoveSpan(ctx, span, pickElement(l.world, l.maps.Get().ListIndexGroups())) != nil
+			needsResume = l.Mover.MoveSpans(ctx, l.drawGoals()...) != nil
 		}
 	}
 }
 
+// drawGoals cuts a random span in two if there are enough groups for concurrent moves.
+func (l *rootLeader) drawGoals() (goals []rangemove.Goal) {
+	groupIDs, first := l.maps.Get().ListIndexGroups(), l.random.IntN(len(l.history.keys))
+	for keys := l.history.keys[first:]; len(keys) > 0 && len(goals) < max(len(groupIDs)/2, 1); {
+		last := l.random.IntN(len(keys))
+		span := &wire.Span{Start: keys[0], End: append(slices.Clone(keys[last]), 0)}
+		goals, keys = append(goals, rangemove.Goal{Span: span, GroupID: pickElement(l.world, groupIDs)}), keys[last+1:]
+	}
+	return goals
+}
+
 func (l *rootLeader) StepMove(ctx context.Context, request *wire.StepMoveRequest) (*wire.StepMoveResponse, error) {
 	l.triggerFault()
+	if request.Phase == wire.MovePhase_MOVE_PHASE_FROZEN && len(decodeMoveRecord(l.GetState()).ConcurrentMoves) > 0 {
+		l.recordEvent("concurrent move frozen")
+	}
 	return stepMoveMethod.callLeader(ctx, l.process, request.GroupId, request, moveCallTimeout)
 }
 

@@ -117,7 +117,7 @@ func (w *world) createCluster() {
 
 func (w *world) initializeControlNodes() {
 	options := control.GenesisOptions{
-		AdminTokenHash: clustermap.TokenHash{1}, IndexGroupCount: 2 + w.random.IntN(2), PlacementGroupCount: 2 << w.random.IntN(3),
+		AdminTokenHash: clustermap.TokenHash{1}, IndexGroupCount: 2 + w.random.IntN(3), PlacementGroupCount: 2 << w.random.IntN(3),
 		StorageNodeCount: len(w.listNodes(wire.Role_ROLE_STORAGE)), RepairDelay: w.pickMillis(1, 1000, 5000), ReconcileInterval: w.pickMillis(1000, 2000, 6000),
 	}
 	for _, n := range w.listNodes(wire.Role_ROLE_CONTROL) {

@@ -967,7 +967,12 @@ type MoveRecord struct {
 	// A move that the repair replaced before its routes were saved.
 	InterruptedMove *MoveRecord `protobuf:"bytes,42,opt,name=interrupted_move,json=interruptedMove,proto3" json:"interrupted_move,omitempty"`
 	// The source has canceled the move, so it may have accepted writes that the target's copy lacks.
-	IsCanceled    bool `protobuf:"varint,75,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
+	IsCanceled bool `protobuf:"varint,75,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
+	// The other moves of this round, from feature level 3 on. No two moves share a group. These have not been frozen,
+	// or are routed or finished.
+	ConcurrentMoves []*MoveRecord `protobuf:"bytes,76,rep,name=concurrent_moves,json=concurrentMoves,proto3" json:"concurrent_moves,omitempty"`
+	// In a round of several moves, this one may be frozen and released. Only the outermost record becomes so.
+	IsReleasing   bool `protobuf:"varint,77,opt,name=is_releasing,json=isReleasing,proto3" json:"is_releasing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1087,20 @@ func (x *MoveRecord) GetInterruptedMove() *MoveRecord {
 func (x *MoveRecord) GetIsCanceled() bool {
 	if x != nil {
 		return x.IsCanceled
+	}
+	return false
+}
+
+func (x *MoveRecord) GetConcurrentMoves() []*MoveRecord {
+	if x != nil {
+		return x.ConcurrentMoves
+	}
+	return nil
+}
+
+func (x *MoveRecord) GetIsReleasing() bool {
+	if x != nil {
+		return x.IsReleasing
 	}
 	return false
 }
@@ -1214,7 +1233,7 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"load_share\x18\x03 \x01(\x01R\tloadShare\"\xf0\x03\n" +
+	"load_share\x18\x03 \x01(\x01R\tloadShare\"\xd2\x04\n" +
 	"\n" +
 	"MoveRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12 \n" +
@@ -1231,7 +1250,9 @@ const file_internal_cluster_wire_move_proto_rawDesc = "" +
 	"\x11keeps_stray_heads\x18) \x01(\bR\x0fkeepsStrayHeads\x12=\n" +
 	"\x10interrupted_move\x18* \x01(\v2\x12.certkv.MoveRecordR\x0finterruptedMove\x12\x1f\n" +
 	"\vis_canceled\x18K \x01(\bR\n" +
-	"isCanceled\"K\n" +
+	"isCanceled\x12=\n" +
+	"\x10concurrent_moves\x18L \x03(\v2\x12.certkv.MoveRecordR\x0fconcurrentMoves\x12!\n" +
+	"\fis_releasing\x18M \x01(\bR\visReleasing\"K\n" +
 	"\n" +
 	"StrayHeads\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
@@ -1303,12 +1324,13 @@ var file_internal_cluster_wire_move_proto_depIdxs = []int32{
 	14, // 16: certkv.MoveRecord.unowned_spans:type_name -> certkv.Span
 	13, // 17: certkv.MoveRecord.stray_heads:type_name -> certkv.StrayHeads
 	12, // 18: certkv.MoveRecord.interrupted_move:type_name -> certkv.MoveRecord
-	14, // 19: certkv.StrayHeads.spans:type_name -> certkv.Span
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 19: certkv.MoveRecord.concurrent_moves:type_name -> certkv.MoveRecord
+	14, // 20: certkv.StrayHeads.spans:type_name -> certkv.Span
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_move_proto_init() }

@@ -316,6 +316,7 @@ func (m *MoveRecord) CloneVT() *MoveRecord {
 	r.KeepsStrayHeads = m.KeepsStrayHeads
 	r.InterruptedMove = m.InterruptedMove.CloneVT()
 	r.IsCanceled = m.IsCanceled
+	r.IsReleasing = m.IsReleasing
 	if rhs := m.UnownedSpans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -329,6 +330,13 @@ func (m *MoveRecord) CloneVT() *MoveRecord {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.StrayHeads = tmpContainer
+	}
+	if rhs := m.ConcurrentMoves; rhs != nil {
+		tmpContainer := make([]*MoveRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ConcurrentMoves = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -811,6 +819,26 @@ func (this *MoveRecord) EqualVT(that *MoveRecord) bool {
 		return false
 	}
 	if this.IsCanceled != that.IsCanceled {
+		return false
+	}
+	if len(this.ConcurrentMoves) != len(that.ConcurrentMoves) {
+		return false
+	}
+	for i, vx := range this.ConcurrentMoves {
+		vy := that.ConcurrentMoves[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &MoveRecord{}
+			}
+			if q == nil {
+				q = &MoveRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.IsReleasing != that.IsReleasing {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1654,6 +1682,32 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReleasing {
+		i--
+		if m.IsReleasing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.ConcurrentMoves) > 0 {
+		for iNdEx := len(m.ConcurrentMoves) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ConcurrentMoves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.IsCanceled {
 		i--
 		if m.IsCanceled {
@@ -2170,6 +2224,15 @@ func (m *MoveRecord) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsCanceled {
+		n += 3
+	}
+	if len(m.ConcurrentMoves) > 0 {
+		for _, e := range m.ConcurrentMoves {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsReleasing {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4529,6 +4592,60 @@ func (m *MoveRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsCanceled = bool(v != 0)
+		case 76:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcurrentMoves", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConcurrentMoves = append(m.ConcurrentMoves, &MoveRecord{})
+			if err := m.ConcurrentMoves[len(m.ConcurrentMoves)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReleasing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReleasing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6980,6 +7097,60 @@ func (m *MoveRecord) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsCanceled = bool(v != 0)
+		case 76:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcurrentMoves", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConcurrentMoves = append(m.ConcurrentMoves, &MoveRecord{})
+			if err := m.ConcurrentMoves[len(m.ConcurrentMoves)-1].unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReleasing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReleasing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,15 +35,14 @@ func (s *Service) Execute(request *wire.ExecuteRequest, reply func(*wire.CommitR
 		reply(nil, err)
 		return
 	}
-	refusedIndexes := g.committer.removeExcessWrites(pending)
 	pending.done = func(result commitResult, err error) {
 		if err != nil {
 			reply(nil, err)
 			return
 		}
-		result.outcomes = insertRefusals(result.outcomes, refusedIndexes)
 		reply(g.buildCommitResponse(result), nil)
 	}
+	g.committer.refuseExcessWrites(pending)
 	if len(pending.commands) == 0 {
 		pending.done(commitResult{}, nil)
 		return

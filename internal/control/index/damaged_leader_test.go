@@ -103,7 +103,7 @@ func TestFollowerRefusesOnlyTheExportOfADamagedLeader(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h, names := newHarness(t), makeKeyNames(state.MaxChunkHeadCount)
+			h, names := newHarness(t), makeKeyNames(state.MaxChunkKeyCount)
 			h.putKeys(append(names, "z")...)
 			old := readStoredHead(t, h.replicas[firstGroup].machine, "z")
 			h.putKeys("z")

@@ -14,12 +14,13 @@ import (
 
 const (
 	maintenanceInterval = time.Second
-	// With the sizes of sweeps, these limit the removal of expired heads to about 50,000 a second, and that of moved
-	// heads and of deleted tenants' heads to 16,000.
+	// With the sizes of sweeps, these limit the removal of expired heads to about 50,000 a second, and that of deleted
+	// tenants' heads to 16,000.
 	sweepInterval = 5 * time.Millisecond
 	purgeInterval = 4 * time.Millisecond
 	// sweepDurationPerKey is the time for a key at the highest of those rates.
 	sweepDurationPerKey = 20 * time.Microsecond
+	sweptKeysPerWrite   = 2
 
 	// A source cancels a move whose driver has been silent for this long. Writes wait while it is
 	// frozen; before that, only its change log grows.
@@ -105,10 +106,11 @@ func (m *maintainer) proposeMovePhase(move *wire.MoveProgress, phase wire.MovePh
 }
 
 func (m *maintainer) sweep(clock clocks.Reading) error {
-	batch, priority := state.SweepBatch{Cursors: m.cursors}, budget.Normal
+	batch, priority, isPurgingMove := state.SweepBatch{Cursors: m.cursors}, budget.Normal, false
 	err := m.group.machine.ReadSnapshot(func(s *state.Snapshot) error {
 		isUndecided, err := s.HasUndecidedKey(clock)
 		m.hasUndecidedKey.Store(isUndecided)
+		isPurgingMove = state.IsPurging(s.Ownership.Move)
 		err = errors.Join(err, batch.AddExpiredKeys(s, clock))
 		expiredCount := len(batch.Keys)
 		if err = errors.Join(err, batch.AddPriorityKeys(s, m.priority.takeTenants)); len(batch.Keys) > expiredCount {
@@ -141,22 +143,26 @@ func (m *maintainer) sweep(clock clocks.Reading) error {
 			m.cursors = batch.Cursors
 		}
 		m.isSweeping.Store(false)
-		if err == nil && batch.HasMoreExpired {
-			m.task.Schedule(sweepInterval + m.group.computePause(priority, sweptCount, sweepDurationPerKey))
-		} else if err == nil && batch.HasMorePurged {
-			m.task.Schedule(purgeInterval + m.group.computePause(priority, sweptCount, sweepDurationPerKey))
+		switch {
+		case err != nil:
+		case batch.HasMoreExpired:
+			m.task.Schedule(sweepInterval + m.group.computePause(priority, sweptCount, sweepDurationPerKey, sweptKeysPerWrite))
+		case batch.HasMorePurged && isPurgingMove:
+			m.task.Schedule(m.group.computeMovePause(sweptCount))
+		case batch.HasMorePurged:
+			m.task.Schedule(purgeInterval + m.group.computePause(priority, sweptCount, sweepDurationPerKey, sweptKeysPerWrite))
 		}
 	})
 	return nil
 }
 
-// computePause returns by how much the budget delays a sweep or a move after keyCount keys. It leaves them time for twice the
-// rate of the group's writes, so that they finish even if every write adds to their work.
-func (g *group) computePause(priority budget.Priority, keyCount int, durationPerKey time.Duration) time.Duration {
+// computePause returns by how much the budget delays a sweep or a move after keyCount keys. It leaves them time for
+// minKeysPerWrite times the rate of the group's writes, so that they finish even if every write adds to their work.
+func (g *group) computePause(priority budget.Priority, keyCount int, durationPerKey time.Duration, minKeysPerWrite float64) time.Duration {
 	options, duration := &g.service.options, time.Duration(keyCount)*durationPerKey
 	pause := options.Budget.ComputePause(priority, duration, options.Runtime.Now())
-	if _, writesPerSecond := g.load.getRates(); 2*writesPerSecond*(pause+duration).Seconds() > float64(keyCount) {
-		return max(time.Duration(float64(keyCount)/(2*writesPerSecond)*float64(time.Second))-duration, 0)
+	if _, writesPerSecond := g.load.getRates(); minKeysPerWrite*writesPerSecond*(pause+duration).Seconds() > float64(keyCount) {
+		return max(time.Duration(float64(keyCount)/(minKeysPerWrite*writesPerSecond)*float64(time.Second))-duration, 0)
 	}
 	return pause
 }

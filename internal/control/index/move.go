@@ -15,8 +15,12 @@ import (
 	"github.com/corvane/certkv/internal/platform/budget"
 )
 
-// exportDurationPerKey is the time for a key of a move at its full rate.
-const exportDurationPerKey = 50 * time.Microsecond
+const (
+	// moveDurationPerKey is about the time to copy a key, or to purge it, at the full rate.
+	moveDurationPerKey = 10 * time.Microsecond
+	// A move copies and then purges each key, so a group can give keys away twice as fast as it gains them.
+	movedKeysPerWrite = 4
+)
 
 // StepMove serves wire.StepMove.
 func (s *Service) StepMove(request *wire.StepMoveRequest, reply func(*wire.StepMoveResponse, error)) {
@@ -126,7 +130,11 @@ func (g *group) computeExportPause(chunk *wire.MoveChunk) time.Duration {
 	if chunk == nil || !HasMoreHeads(chunk) {
 		return 0
 	}
-	return g.computePause(budget.Urgent, len(chunk.Keys)+len(chunk.HistoryRecords), exportDurationPerKey)
+	return g.computeMovePause(len(chunk.Keys) + len(chunk.HistoryRecords))
+}
+
+func (g *group) computeMovePause(keyCount int) time.Duration {
+	return g.computePause(budget.Urgent, keyCount, moveDurationPerKey, movedKeysPerWrite)
 }
 
 // GetMove returns the newest move of a group that this node leads, or nil.

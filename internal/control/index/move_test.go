@@ -212,14 +212,14 @@ func TestDelayedChunkOfTheSameMoveIsIgnored(t *testing.T) {
 	require.Nil(t, h.getHead(secondGroup, "k"))
 }
 
-func TestOnlyTheHeadsAreCopiedInSmallChunks(t *testing.T) {
+func TestHeadsAndChangesAreCopiedInFullChunks(t *testing.T) {
 	h := newHarness(t)
 	names := makeKeyNames(2*state.MaxChunkKeyCount + 1)
 	move := h.beginMove(1, firstGroup, secondGroup, "key", "kez")
 	h.putKeys(names...)
-	for range len(names) / state.MaxChunkHeadCount {
+	for range len(names) / state.MaxChunkKeyCount {
 		chunk := move.copyChunk()
-		require.Len(t, chunk.Keys, state.MaxChunkHeadCount)
+		require.Len(t, chunk.Keys, state.MaxChunkKeyCount)
 		require.True(t, HasMoreHeads(chunk))
 	}
 	chunk := move.copyChunk()

@@ -7,13 +7,15 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/keyspan"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
 )
 
 const (
 	// While a move's change log has a backlog, its span accepts one write for this many exported changes.
 	exportedChangesPerWrite = 2
-	// maxThrottleDelay bounds the wait of one request, and the throttle's life after the last export.
+	// maxThrottleDelay bounds the wait of one request, whose writes to the span are then refused, and the throttle's
+	// life after the last export.
 	maxThrottleDelay = 400 * time.Millisecond
 )
 
@@ -29,12 +31,16 @@ type moveThrottle struct {
 func (t *moveThrottle) recordExport(span *wire.Span, chunk *wire.MoveChunk, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if chunk.IsCaughtUp || !bytes.HasPrefix(chunk.NextCursor, []byte{store.ChangePrefix}) {
+	switch {
+	case chunk.IsFinal || !bytes.HasPrefix(chunk.NextCursor, []byte{store.ChangePrefix}) || chunk.IsCaughtUp && !now.Before(t.expiresAt):
 		t.expiresAt, t.allowedWriteCount = time.Time{}, 0
 		return
+	case chunk.IsCaughtUp: // All waiting writes at once would have to be copied while the span is frozen.
+		t.allowedWriteCount = state.MaxChunkKeyCount / exportedChangesPerWrite
+	default:
+		t.allowedWriteCount += len(chunk.Keys) / exportedChangesPerWrite
 	}
 	t.span, t.expiresAt = span, now.Add(maxThrottleDelay)
-	t.allowedWriteCount += len(chunk.Keys) / exportedChangesPerWrite
 }
 
 // admitRequest reports whether pending may be proposed now, and if so counts its writes.
@@ -46,18 +52,29 @@ func (t *moveThrottle) admitRequest(pending *pendingCommit, now time.Time) bool 
 	}
 	writeCount := 0
 	for _, command := range pending.commands {
-		for key := range command.IterateKeys {
-			if keyspan.Contains(t.span, key) {
-				writeCount += max(len(command.Increment.GetRequests()), 1) // one for each change record
-			}
-		}
+		writeCount += t.countChanges(command)
 	}
 	if pending.throttleDeadline.IsZero() {
 		pending.throttleDeadline = now.Add(maxThrottleDelay)
 	}
-	if writeCount > 0 && t.allowedWriteCount <= 0 && now.Before(pending.throttleDeadline) {
+	switch {
+	case writeCount == 0 || t.allowedWriteCount > 0:
+		t.allowedWriteCount -= writeCount
+	case now.Before(pending.throttleDeadline):
 		return false
+	default:
+		// As if the span were frozen: the gateway repeats them.
+		pending.refuseCommands(wire.WriteStatus_WRITE_STATUS_NOT_OWNED, func(command *pendingCommand) bool { return t.countChanges(command) > 0 })
 	}
-	t.allowedWriteCount -= writeCount
 	return true
+}
+
+// countChanges returns the number of change records that command adds.
+func (t *moveThrottle) countChanges(command *pendingCommand) (count int) {
+	for key := range command.IterateKeys {
+		if keyspan.Contains(t.span, key) {
+			count += max(len(command.Increment.GetRequests()), 1)
+		}
+	}
+	return count
 }

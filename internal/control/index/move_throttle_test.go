@@ -38,3 +38,31 @@ func TestMoveCatchesUpWithAWriterThatIsFasterThanTheCopy(t *testing.T) {
 	}
 	require.NoError(t, commit.waitForError())
 }
+
+func TestThrottleRefusesOnlyTheSpansWritesThatHaveWaitedTooLong(t *testing.T) {
+	h := newHarness(t)
+	move := h.beginMove(1, firstGroup, secondGroup, "a", "b")
+	move.copyChunk()
+	commitBurst := func() {
+		writes := make([]*wire.Write, 4*state.MaxChunkKeyCount)
+		for index := range writes {
+			writes[index] = h.newPut("a", "value")
+		}
+		h.commitAll(writes)
+	}
+	commitBurst()
+	require.False(t, move.copyChunk().IsCaughtUp)
+	commitBurst() // It uses the allowance of the next 7 chunks.
+	commit := h.startCommit(firstGroup, h.newPut("outside", "value"), h.newPut("a-late", "value"), h.newPut("other", "value"))
+	for range 3 {
+		h.advanceClock(maxThrottleDelay / 2)
+		require.False(t, move.copyChunk().IsCaughtUp)
+	}
+	var statuses []wire.WriteStatus
+	for _, result := range commit.waitForResponse().Results {
+		statuses = append(statuses, result.Status)
+	}
+	const committed = wire.WriteStatus_WRITE_STATUS_COMMITTED
+	require.Equal(t, []wire.WriteStatus{committed, wire.WriteStatus_WRITE_STATUS_NOT_OWNED, committed}, statuses)
+	require.Nil(t, h.getHead(firstGroup, "a-late"))
+}

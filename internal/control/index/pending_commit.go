@@ -79,6 +79,26 @@ func newPendingCommit(request *wire.ExecuteRequest, clusterMap *clustermap.Map) 
 	return pending, nil
 }
 
+// refuseCommands answers the selected commands with status, and keeps them out of the log entry.
+func (p *pendingCommit) refuseCommands(status wire.WriteStatus, isSelected func(*pendingCommand) bool) {
+	outcomes, done := make([]state.Outcome, len(p.commands)), p.done
+	var keptIndexes []int
+	var kept []*pendingCommand
+	for index, command := range p.commands {
+		if isSelected(command) {
+			outcomes[index].Status = status
+		} else {
+			kept, keptIndexes = append(kept, command), append(keptIndexes, index)
+		}
+	}
+	p.commands, p.done = kept, func(result commitResult, err error) {
+		for position, outcome := range result.outcomes {
+			outcomes[keptIndexes[position]] = outcome
+		}
+		done(commitResult{outcomes, result.position}, err)
+	}
+}
+
 func (c *pendingCommand) decodeSubmission(submission *wire.Submission) error {
 	c.submission = submission
 	switch err := c.Decode(submission.Command, submission.Checksum); {

@@ -97,7 +97,7 @@ func TestSweepsKeepTwiceTheRateOfWrites(t *testing.T) {
 	h.loadBudget()
 	g := h.service.getGroup(firstGroup)
 	g.load.writesPerSecond = 10_000
-	require.Equal(t, 25*time.Millisecond, 500*sweepDurationPerKey+g.computePause(budget.Normal, 500, sweepDurationPerKey))
+	require.Equal(t, 25*time.Millisecond, 500*sweepDurationPerKey+g.computePause(budget.Normal, 500, sweepDurationPerKey, sweptKeysPerWrite))
 }
 
 func TestBudgetDelaysTheHeadsOfAMoveButNotItsChanges(t *testing.T) {
@@ -107,7 +107,7 @@ func TestBudgetDelaysTheHeadsOfAMoveButNotItsChanges(t *testing.T) {
 	heads := &wire.MoveChunk{Keys: keys, NextCursor: []byte{store.HeadPrefix}}
 	require.Positive(t, g.computeExportPause(heads))
 	require.Zero(t, g.computeExportPause(&wire.MoveChunk{Keys: keys, NextCursor: []byte{store.ChangePrefix}}))
-	g.load.writesPerSecond = 10_000
+	g.load.writesPerSecond = 25_000
 	require.Zero(t, g.computeExportPause(heads), "the copy must outrun a tenant that appends keys")
 }
 

@@ -14,7 +14,7 @@ import (
 // Each round omits one head from an export, and writes only keys outside the span before the verification.
 func TestWritesOfOtherKeysHideNoOmittedHead(t *testing.T) {
 	const writeCount = 4000
-	h, names := newHarness(t), makeKeyNames(state.MaxChunkHeadCount-1)
+	h, names := newHarness(t), makeKeyNames(state.MaxChunkKeyCount-1)
 	h.putKeys(names...)
 	h.beginMove(1, firstGroup, secondGroup, "", "zz")
 	chunk := call(h, h.service.ExportMove, &wire.ExportMoveRequest{GroupId: firstGroup, Number: 1})

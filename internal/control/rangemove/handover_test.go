@@ -65,7 +65,7 @@ func TestIncompleteRepairRoutesTheSpanOfTheMoveThatItInterrupted(t *testing.T) {
 
 func TestMoveGivesWayToTheRepairOfARestoredGroup(t *testing.T) {
 	e := startEnvironment(t)
-	move := &driver{Mover: e.newMover(Policy{}), record: &wire.MoveRecord{Number: 1, Span: &wire.Span{}, SourceGroupId: firstGroup, TargetGroupId: secondGroup}}
+	move := (&round{Mover: e.newMover(Policy{})}).newDriver(&wire.MoveRecord{Number: 1, Span: &wire.Span{}, SourceGroupId: firstGroup, TargetGroupId: secondGroup})
 	require.NoError(t, e.startGeneration(e.ctx))
 	restored := *e.Maps.Get()
 	restored.Epoch, restored.Groups = restored.Epoch+1, map[uint32]*wire.Group{firstGroup: {RequiredGeneration: 1}}

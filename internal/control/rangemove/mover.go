@@ -1,4 +1,5 @@
-// Package rangemove moves spans of keys between index groups, one at a time, on the root group's leader.
+// Package rangemove moves spans of keys between index groups, on the root group's leader. A group has one move at a
+// time, and the moves of different groups run together in rounds.
 //
 // The target copies the span while the source still serves it. Then the source freezes writes, the
 // target imports the last changes, the source releases the span, the target activates it, the routes
@@ -93,19 +94,14 @@ func (m *Mover) Run(ctx context.Context) {
 	defer timer.Stop()
 	_, replaced := m.options.Maps.Watch()
 	for isResuming := true; ; {
-		var request moveRequest
+		var isAdoption bool
 		var err error
 		delay := m.options.Policy.Interval
 		select {
 		case <-ctx.Done():
 			return
-		case request = <-m.requests:
-			if request.isAdoption {
-				err = m.adoptSpan(ctx, &request)
-			} else {
-				err = m.MoveSpan(ctx, request.span, request.groupID)
-			}
-			request.result <- err
+		case request := <-m.requests:
+			isAdoption, err = m.serveRequests(ctx, request)
 		case <-replaced: // The root group changes the map when it requests a route repair.
 			_, replaced = m.options.Maps.Watch()
 			if recorded, err := m.loadDriver(ctx); err != nil || recorded.record.IsRepairPending() {
@@ -123,7 +119,7 @@ func (m *Mover) Run(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			m.options.Logger.Warn("range move failed", "error", err)
 		}
-		isResuming = err != nil || request.isAdoption
+		isResuming = err != nil || isAdoption
 		if errors.Is(err, errRepairIncomplete) {
 			delay = repairRetryDelay
 		} else if isResuming {
@@ -131,6 +127,34 @@ func (m *Mover) Run(ctx context.Context) {
 		}
 		timer.Reset(delay)
 	}
+}
+
+// serveRequests serves first together with the requests that are waiting, up to an adoption.
+func (m *Mover) serveRequests(ctx context.Context, first moveRequest) (hasAdoption bool, err error) {
+	requests := []moveRequest{first}
+	for isWaiting := true; isWaiting && !requests[len(requests)-1].isAdoption; {
+		select {
+		case request := <-m.requests:
+			requests = append(requests, request)
+		default:
+			isWaiting = false
+		}
+	}
+	var goals []Goal
+	for _, request := range requests {
+		if !request.isAdoption {
+			goals = append(goals, Goal{Span: request.span, GroupID: request.groupID})
+		}
+	}
+	finish := func(index int, result error) {
+		requests[index].result <- result
+		err = errors.Join(err, result)
+	}
+	m.reachGoals(ctx, goals, finish)
+	if hasAdoption = len(goals) < len(requests); hasAdoption {
+		finish(len(goals), m.adoptSpan(ctx, &requests[len(goals)]))
+	}
+	return hasAdoption, err
 }
 
 // Move returns nil once groupID owns all of span and the previous owners have purged it. It needs Run,
@@ -173,87 +197,30 @@ func (m *Mover) ResumeMove(ctx context.Context) error {
 	return err
 }
 
-// MoveSpan makes one move for each route that overlaps span and belongs to another group. It must not
-// run concurrently with Run.
-func (m *Mover) MoveSpan(ctx context.Context, span *wire.Span, groupID uint32) error {
-	return m.moveParts(ctx, span, groupID, false)
-}
-
-func (m *Mover) moveParts(ctx context.Context, span *wire.Span, groupID uint32, keepsStrayHeads bool) error {
-	for {
-		previous, err := m.resumeMove(ctx)
-		if err != nil {
-			return err
-		}
-		record := findNextMove(m.options.Maps.Get().Routes, span, groupID)
-		if record == nil {
-			return nil
-		}
-		if err := checkRouteTable(m.options.Maps.Get().Routes, record); err != nil {
-			return err
-		}
-		if err := m.checkUndivided(span); err != nil && !keepsStrayHeads { // A recovery may divide a tenant until the next plan.
-			return err
-		}
-		record.Number, record.KeepsStrayHeads = previous.record.Number+1, keepsStrayHeads
-		next, start := &driver{Mover: m, revision: previous.revision, record: record}, time.Now()
-		if err := next.saveRecord(ctx, nil); err != nil {
-			return err
-		}
-		if err := next.finishMove(ctx); err != nil {
-			return fmt.Errorf("move %d from group %d to group %d: %w", record.Number, record.SourceGroupId, groupID, err)
-		}
-		m.options.Logger.Info("moved a range", "move_number", record.Number, "source_group_id", record.SourceGroupId,
-			"target_group_id", groupID, "duration", time.Since(start))
-	}
-}
-
-// checkRouteTable refuses a move whose routes the root group might not accept, because the span would be
-// released by then. A move that does not enlarge them is always allowed.
-func checkRouteTable(routes []*wire.Route, record *wire.MoveRecord) error {
-	rerouted := keyspan.Reroute(routes, record.Span, record.TargetGroupId)
-	if size := (&wire.MapDelta{Routes: rerouted}).SizeVT(); size > maxRouteTableBytes && size > (&wire.MapDelta{Routes: routes}).SizeVT() {
-		return fmt.Errorf("%w: its %d routes would take %d bytes, and the limit is %d; move adjacent ranges to one group first",
-			ErrInvalidMove, len(rerouted), size, maxRouteTableBytes)
-	}
-	return nil
-}
-
-func findNextMove(routes []*wire.Route, span *wire.Span, groupID uint32) *wire.MoveRecord {
-	for index, route := range routes {
-		if routed := keyspan.GetRouteSpan(routes, index); route.GroupId != groupID && keyspan.Overlaps(routed, span) {
-			return &wire.MoveRecord{Span: keyspan.Intersect(routed, span), SourceGroupId: route.GroupId, TargetGroupId: groupID}
-		}
-	}
-	return nil
-}
-
+// loadDriver returns the driver of the outermost record, which is the only one during a route repair.
 func (m *Mover) loadDriver(ctx context.Context) (*driver, error) {
-	revision, state, err := m.options.Store.LoadMoveState(ctx)
+	recorded, err := m.loadRound(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("load the move record: %w", err)
+		return nil, err
 	}
-	recorded := &driver{Mover: m, revision: revision, record: &wire.MoveRecord{}}
-	if err := recorded.record.UnmarshalVT(state); err != nil {
-		return nil, fmt.Errorf("decode the move record of revision %d: %w", revision, err)
-	}
-	return recorded, nil
+	return recorded.newDriver(recorded.records[0]), nil
 }
 
-// resumeMove finishes the recorded move or route repair if necessary, and returns its driver.
-func (m *Mover) resumeMove(ctx context.Context) (*driver, error) {
-	recorded, err := m.loadDriver(ctx)
-	if err != nil || recorded.record.Number == 0 || recorded.record.IsFinished {
-		return recorded, err
+// resumeMove finishes the recorded moves or route repair if necessary, and returns their round.
+func (m *Mover) resumeMove(ctx context.Context) (*round, error) {
+	recorded, err := m.loadRound(ctx)
+	if err != nil {
+		return nil, err
 	}
-	if recorded.record.IsRepairPending() {
-		return recorded, recorded.repairRoutes(ctx, nil)
+	if first := recorded.records[0]; first.IsRepairPending() {
+		return recorded, recorded.newDriver(first).repairRoutes(ctx, nil)
 	}
-	if err = recorded.finishMove(ctx); errors.Is(err, errRepairRequired) {
+	err = errors.Join(slices.DeleteFunc(recorded.finishMoves(ctx), func(err error) bool { return errors.Is(err, ErrCanceled) })...)
+	if errors.Is(err, errRepairRequired) {
 		err = errors.Join(err, m.startGeneration(ctx))
 	}
-	if err != nil && !errors.Is(err, ErrCanceled) {
-		return nil, fmt.Errorf("resume move %d: %w", recorded.record.Number, err)
+	if err != nil {
+		return nil, fmt.Errorf("resume: %w", err)
 	}
 	return recorded, nil
 }

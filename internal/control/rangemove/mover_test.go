@@ -31,7 +31,8 @@ const (
 // environment is the Store and the Groups of a Mover.
 type environment struct {
 	*indextest.Cluster
-	ctx context.Context
+	ctx      context.Context
+	groupIDs []uint32
 	// afterCall, if set, runs after each call of the Mover has taken effect. Its error replaces the reply.
 	afterCall func(request any) error
 	isPurged  atomic.Bool
@@ -41,15 +42,16 @@ type environment struct {
 	state    []byte
 }
 
-func startEnvironment(t *testing.T) *environment {
+func startEnvironment(t *testing.T, furtherGroupIDs ...uint32) *environment {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	return &environment{Cluster: indextest.Start(t, 3, firstGroup, secondGroup), ctx: ctx}
+	groupIDs := append([]uint32{firstGroup, secondGroup}, furtherGroupIDs...)
+	return &environment{Cluster: indextest.Start(t, 3, groupIDs...), ctx: ctx, groupIDs: groupIDs}
 }
 
 func (e *environment) newMover(policy Policy) *Mover {
-	listGroups := func() []uint32 { return []uint32{firstGroup, secondGroup} }
+	listGroups := func() []uint32 { return e.groupIDs }
 	hasTenant := func(id uint64) bool { return id == tenantID && !e.isPurged.Load() }
 	return New(Options{
 		Store: e, Groups: e, Maps: e.Maps, ListGroups: listGroups, HasTenant: hasTenant, Policy: policy,
@@ -309,7 +311,7 @@ func TestRoutesInsideAPurgedTenantAreMerged(t *testing.T) {
 }
 
 func TestInvalidMoveIsRefused(t *testing.T) {
-	mover := (&environment{Cluster: &indextest.Cluster{}}).newMover(Policy{})
+	mover := (&environment{Cluster: &indextest.Cluster{}, groupIDs: []uint32{firstGroup, secondGroup}}).newMover(Policy{})
 	require.ErrorIs(t, mover.Move(t.Context(), &wire.Span{Start: makeKey(2), End: makeKey(1)}, secondGroup), ErrInvalidMove)
 	require.ErrorContains(t, mover.Move(t.Context(), &wire.Span{}, 9), "group_id is 9")
 }

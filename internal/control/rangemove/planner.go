@@ -89,7 +89,7 @@ func (m *Mover) RepairSuspendedGroups(ctx context.Context) error {
 	return m.startGeneration(ctx)
 }
 
-// rebalance makes one planned move at most, and returns the delay until the next plan.
+// rebalance makes one round of planned moves at most, and returns the delay until the next plan.
 func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	policy, groups := m.options.Policy, m.collectStats(ctx)
 	if hasSuspendedGroup(groups) {
@@ -98,28 +98,68 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	if span, groupID := m.planGathering(); span != nil {
 		return 0, m.MoveSpan(ctx, span, groupID)
 	}
-	current := m.options.Maps.Get()
-	for _, planned := range policy.planCellMoves(current, groups) {
-		suggestCtx, cancel := context.WithTimeout(ctx, suggestionTimeout)
-		go m.cancelOnPendingRepair(suggestCtx, cancel)
-		suggestion, err := m.suggestUndividedSpan(suggestCtx, planned.request)
-		if suggestion.GetSpan() != nil && current.GetGroupCell(planned.request.GroupId) != current.GetGroupCell(planned.targetGroupID) {
-			suggestion.Span, err = m.trimUnlessEmpty(suggestCtx, planned.request.GroupId, suggestion.Span)
-		}
-		cancel()
-		switch isByLoad := planned.request.LoadShare > 0; {
-		case err != nil:
-			return 0, err
-		case isByLoad && suggestion.LoadShare >= minMovedLoadShare:
-			return loadCooldownIntervals * policy.Interval, m.MoveSpan(ctx, suggestion.Span, planned.targetGroupID)
-		case !isByLoad && suggestion.KeyCount > 0:
-			return 0, m.MoveSpan(ctx, suggestion.Span, planned.targetGroupID)
-		}
+	if goals, isByLoad, err := m.planRound(ctx, groups); err != nil {
+		return 0, err
+	} else if isByLoad {
+		return loadCooldownIntervals * policy.Interval, m.MoveSpans(ctx, goals...)
+	} else if len(goals) > 0 {
+		return 0, m.MoveSpans(ctx, goals...)
 	}
 	if span, groupID := planMerge(m.options.Maps.Get().Routes, groups, m.options.HasTenant); span != nil {
 		return 0, m.MoveSpan(ctx, span, groupID)
 	}
 	return policy.Interval, nil
+}
+
+// planRound takes the most urgent move, and then plans again for the groups that have none yet. A cell that is balancing
+// its own groups exchanges nothing with others.
+func (m *Mover) planRound(ctx context.Context, groups []groupStats) (goals []Goal, hasMoveByLoad bool, err error) {
+	current, isBalancing := m.options.Maps.Get(), map[uint32]bool{}
+	groups = slices.Clone(groups)
+	var rejected []plan
+	for plans := m.options.Policy.planCellMoves(current, groups); len(plans) > 0; {
+		planned := plans[0]
+		plans = plans[1:]
+		sourceCell, targetCell := current.GetGroupCell(planned.request.GroupId), current.GetGroupCell(planned.targetGroupID)
+		if sourceCell != targetCell && (isBalancing[sourceCell] || isBalancing[targetCell]) || slices.ContainsFunc(rejected, planned.equals) {
+			continue
+		}
+		span, err := m.suggestSpan(ctx, planned, sourceCell != targetCell)
+		if err != nil && len(goals) == 0 {
+			return nil, false, err
+		} else if err != nil {
+			break
+		} else if span == nil {
+			rejected = append(rejected, planned)
+			continue
+		}
+		goals, hasMoveByLoad = append(goals, Goal{Span: span, GroupID: planned.targetGroupID}), hasMoveByLoad || planned.request.LoadShare > 0
+		isBalancing[sourceCell] = isBalancing[sourceCell] || sourceCell == targetCell
+		groups = slices.DeleteFunc(groups, func(group groupStats) bool {
+			return group.id == planned.request.GroupId || group.id == planned.targetGroupID
+		})
+		plans = m.options.Policy.planCellMoves(current, groups)
+	}
+	return goals, hasMoveByLoad, nil
+}
+
+func (p plan) equals(other plan) bool {
+	return p.targetGroupID == other.targetGroupID && p.request.EqualVT(other.request)
+}
+
+// suggestSpan returns nil if the source has no span that is worth the move.
+func (m *Mover) suggestSpan(ctx context.Context, planned plan, isBetweenCells bool) (*wire.Span, error) {
+	ctx, cancel := context.WithTimeout(ctx, suggestionTimeout)
+	defer cancel()
+	go m.cancelOnPendingRepair(ctx, cancel)
+	suggestion, err := m.suggestUndividedSpan(ctx, planned.request)
+	switch isByLoad := planned.request.LoadShare > 0; {
+	case err != nil || isByLoad && suggestion.LoadShare < minMovedLoadShare || !isByLoad && suggestion.KeyCount == 0:
+		return nil, err
+	case isBetweenCells:
+		return m.trimUnlessEmpty(ctx, planned.request.GroupId, suggestion.Span)
+	}
+	return suggestion.Span, nil
 }
 
 // cancelOnPendingRepair runs until ctx ends. A restored group suggests no span before its route repair, which Run

@@ -2,6 +2,7 @@ package rangemove
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,10 +13,11 @@ import (
 	"github.com/corvane/certkv/internal/platform/pace"
 )
 
-// slowCopyClock advances by 3 hours in each pause between two chunks of heads, which ends the contexts that time out by then.
+// slowCopyClock advances by 3 hours before each step that has several chunks, which ends the contexts that time out by then.
 type slowCopyClock struct {
 	pace.SystemRuntime
 	delay   time.Duration
+	mutex   sync.Mutex
 	cancels []context.CancelFunc
 }
 
@@ -23,18 +25,20 @@ func (c *slowCopyClock) Now() time.Time { return time.Now().Add(c.delay) }
 
 func (c *slowCopyClock) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.cancels = append(c.cancels, cancel)
 	return ctx, cancel
 }
 
-func (c *slowCopyClock) Sleep(ctx context.Context, duration time.Duration) bool {
-	if duration == headChunkPause {
+func (c *slowCopyClock) RunAll(count, limit int, task func(int)) {
+	if count > 1 {
 		c.delay += 3 * time.Hour
 		for _, cancel := range c.cancels {
 			cancel()
 		}
 	}
-	return c.SystemRuntime.Sleep(ctx, duration)
+	c.SystemRuntime.RunAll(count, limit, task)
 }
 
 func TestSlowCopyThatProgressesIsNotCanceled(t *testing.T) {

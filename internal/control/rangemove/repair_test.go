@@ -158,7 +158,7 @@ func TestNewestClaimOnAKeyWins(t *testing.T) {
 func TestAssignmentRemovesTheHeadsOfEverySpanThatItTakesAway(t *testing.T) {
 	e := startEnvironment(t)
 	e.preloadKeys(t, 20)
-	repair := &driver{Mover: e.newMover(Policy{}), record: &wire.MoveRecord{}}
+	repair := (&round{Mover: e.newMover(Policy{})}).newDriver(&wire.MoveRecord{})
 	claims, err := repair.sealGroups(e.ctx)
 	require.NoError(t, err)
 	claims[0].assigned = keyspan.Set{{Start: makeKey(2), End: makeKey(4)}, {Start: makeKey(10), End: makeKey(13)}}
@@ -190,7 +190,7 @@ func (g *restoredGroups) RepairGroup(ctx context.Context, _ *wire.RepairGroupReq
 
 func TestRepairDoesNotWaitForASuggestion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e, groups := &environment{Cluster: &indextest.Cluster{Maps: clustermap.NewHolder()}, ctx: t.Context()}, &restoredGroups{}
+		e, groups := &environment{Cluster: &indextest.Cluster{Maps: clustermap.NewHolder()}, ctx: t.Context(), groupIDs: []uint32{firstGroup, secondGroup}}, &restoredGroups{}
 		e.Maps.Publish(&clustermap.Map{Epoch: 1, Routes: []*wire.Route{{GroupId: firstGroup}}})
 		mover := e.newMover(Policy{})
 		mover.options.Groups = groups

@@ -97,7 +97,7 @@ func (m *Mover) restoreStrayHeads(ctx context.Context, span *wire.Span, groupID 
 		return fmt.Errorf("%w: accept_loss is set, but no key from %x to %x is known to lack an owner", ErrInvalidMove, span.Start, span.End)
 	}
 	for _, part := range found.Spans {
-		if err := m.moveParts(ctx, part, groupID, true); err != nil {
+		if err := m.MoveSpans(ctx, Goal{part, groupID, true}); err != nil {
 			return err
 		}
 	}

@@ -31,7 +31,7 @@ func (e *environment) commitEntry(t *testing.T, groupID uint32, entry *wire.Inde
 		if <-failures == nil {
 			return
 		}
-		require.True(t, pace.Sleep(e.ctx, headChunkPause), "group %d has no leader", groupID)
+		require.True(t, pace.Sleep(e.ctx, releasePollInterval), "group %d has no leader", groupID)
 	}
 }
 

@@ -16,8 +16,6 @@ import (
 const (
 	MaxChunkKeyCount = 1024
 	maxChunkBytes    = 512 << 10
-	// The change log must be copied faster than it grows, but the heads need not.
-	MaxChunkHeadCount = 256
 	// On a slow link, larger entries delay the heartbeats of the target until it elects another leader.
 	maxInitialChunkBytes = 128 << 10
 )
@@ -59,14 +57,14 @@ func (s *Snapshot) ExportChunk(request *wire.ExportMoveRequest, nodeID uint32, c
 	chunk.AppliedIndex, chunk.ExporterNodeId = s.AppliedIndex, nodeID
 	e := &exporter{snapshot: s, span: move.Span, chunk: chunk}
 	if move.HasHistory {
-		e.scanSection(getHistorySection(move.Span), MaxChunkHeadCount, maxInitialChunkBytes, e.addHistory)
+		e.scanSection(getHistorySection(move.Span), maxInitialChunkBytes, e.addHistory)
 	}
-	e.scanSection(section{Bounds: store.GetHeadBounds(move.Span)}, MaxChunkHeadCount, maxInitialChunkBytes, e.addHead)
+	e.scanSection(section{Bounds: store.GetHeadBounds(move.Span)}, maxInitialChunkBytes, e.addHead)
 	if move.HasHistory {
-		e.scanSection(getRecordSection(move.Span), MaxChunkHeadCount, maxInitialChunkBytes, e.addRecord)
+		e.scanSection(getRecordSection(move.Span), maxInitialChunkBytes, e.addRecord)
 	}
-	e.scanSection(section{Bounds: store.GetPrefixBounds(store.ResultPrefix)}, MaxChunkKeyCount, maxInitialChunkBytes, e.addResults)
-	e.scanSection(changeSection, MaxChunkKeyCount, maxChunkBytes, e.addChange)
+	e.scanSection(section{Bounds: store.GetPrefixBounds(store.ResultPrefix)}, maxInitialChunkBytes, e.addResults)
+	e.scanSection(changeSection, maxChunkBytes, e.addChange)
 	if err := cmp.Or(e.err, e.decodeErr, e.addChangedRecords()); err != nil {
 		return nil, err
 	}
@@ -87,13 +85,13 @@ type exporter struct {
 	err, decodeErr    error
 }
 
-func (e *exporter) scanSection(scanned section, maxKeyCount, maxBytes int, add func(key, value []byte)) {
+func (e *exporter) scanSection(scanned section, maxBytes int, add func(key, value []byte)) {
 	if e.err != nil || !e.chunk.IsCaughtUp {
 		return
 	}
 	cursor := bytes.Clone(slices.MaxFunc([][]byte{slices.Concat(scanned.tag, scanned.Lower), e.chunk.NextCursor}, bytes.Compare))
 	e.err = e.snapshot.scan(scanned.clipSection(cursor, nil), func(key, value []byte) bool {
-		if len(e.chunk.Keys)+len(e.chunk.HistoryRecords)+len(e.changedRecordKeys) >= maxKeyCount || e.scannedBytes >= maxBytes {
+		if len(e.chunk.Keys)+len(e.chunk.HistoryRecords)+len(e.changedRecordKeys) >= MaxChunkKeyCount || e.scannedBytes >= maxBytes {
 			e.chunk.IsCaughtUp = false
 			return false
 		}

@@ -13,7 +13,7 @@ import (
 // Limits of one sweep.
 const (
 	MaxSweepKeyCount = 512
-	// Small batches delay lookups little.
+	// Small batches delay lookups little. A move takes full ones, because its groups' next moves wait for its purge.
 	maxPurgeKeyCount = 64
 	// With correct clocks, group time has removed a head this long after its elapsed expiry.
 	elapsedSweepDelayMs = 1500
@@ -110,19 +110,19 @@ func getExpiryEnd(prefix byte, timeMs int64) []byte {
 // AddPurgedKeys takes keys, and then history records, of a span that was moved away, or else of a deleted tenant.
 func (b *SweepBatch) AddPurgedKeys(s *Snapshot, tenants *tenantTable) (err error) {
 	move := s.Ownership.Move
-	span := move.GetSpan()
+	span, maxKeyCount := move.GetSpan(), MaxSweepKeyCount
 	if !IsPurging(move) {
 		tenantID, ok := tenants.findPurging()
 		if !ok {
 			return nil
 		}
-		move, span = nil, keyspan.ForTenant(tenantID)
+		move, span, maxKeyCount = nil, keyspan.ForTenant(tenantID), maxPurgeKeyCount
 	}
 	if !span.EqualVT(b.Cursors.purgeSpan) || move.GetNumber() != b.Cursors.purgeMoveNumber {
 		b.Cursors.purge, b.Cursors.purgedRecord, b.Cursors.purgeSpan, b.Cursors.purgeMoveNumber = nil, nil, span, move.GetNumber()
 	}
 	previousCount := len(b.Keys)
-	b.Cursors.purge, err = b.addKeys(s, store.GetHeadBounds(span), b.Cursors.purge, 1, maxPurgeKeyCount)
+	b.Cursors.purge, err = b.addKeys(s, store.GetHeadBounds(span), b.Cursors.purge, 1, maxKeyCount)
 	if b.HasMorePurged = len(b.Keys) > previousCount; !b.HasMorePurged && err == nil {
 		b.HasMorePurged, err = b.addPurgedRecords(s, span)
 	}
