@@ -325,6 +325,18 @@ var removedSafeguards = []struct {
 		substitution{"control/consensus/snapshot_send.go", "!r.scrub.admitSnapshot(to, r.Status().Membership.ListVoters())", "false"},
 	},
 	{
+		"hash of a received file", "control/consensus", "TestFileThatChangesInTransitIsSentAgain",
+		substitution{"control/consensus/snapshot_staging.go", "!s.hasFile(next)", "false"},
+	},
+	{
+		"prefetch that installs nothing", "control/consensus", "TestFilesArriveDuringTheScrubAndAreInstalledAfterIt",
+		substitution{"control/consensus/snapshot_send.go", "r.startTransfer(to, protocol.ChunkOfPrefetch)", "r.startTransfer(to, protocol.ChunkOfFiles)"},
+	},
+	{
+		"one release at a time", "control/rangemove", "TestMovesCopyTogetherAndAreReleasedInTurn",
+		substitution{"control/rangemove/round.go", "isHeld := first.IsReleasing &&", "isHeld := false &&"},
+	},
+	{
 		"mark of unconfirmed snapshots", "control/consensus", "TestUnconfirmedSnapshotDoesNotOutvoteAnIntactReplica",
 		substitution{"control/consensus/snapshot_gate.go", "s.digests.addUnconfirmedCopy(receiverID, s.scannedIndex)", ""},
 	},

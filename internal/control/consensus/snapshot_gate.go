@@ -110,12 +110,20 @@ func (r *Replica) tickSnapshotGate() {
 	case s.digests.hasBetterSender(available):
 		r.node.HandOverLeadership()
 	case isConfirmed || hasAllDigests || len(available) <= len(voters)/2:
-		*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks}
+		r.openSnapshotGate()
 	case hasTimedOut && float64(gate.timeoutFactor) < r.host.options.Budget.GetMaxSlowdown():
 		gate.appliedIndex, gate.deadlineTick, gate.timeoutFactor = 0, s.tickCount+digestTimeoutTicks, digestTimeoutGrowth*gate.timeoutFactor
 	case hasTimedOut:
-		*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks}
+		r.openSnapshotGate()
 	case gate.appliedIndex == 0 && r.proposeScrub(urgentScrubEntry):
 		gate.appliedIndex = r.Status().AppliedIndex
 	}
+}
+
+func (r *Replica) openSnapshotGate() {
+	s, gate := &r.scrub, &r.scrub.snapshotGate
+	if gate.isPrefetchLarge || r.outgoing.isLarge() && r.outgoing.to == gate.receiverID {
+		s.resumptionPermit = resumptionPermit{gate.receiverID, s.tickCount + resumptionPermitTicks}
+	}
+	*gate = snapshotGate{permitEndTick: s.tickCount + snapshotPermitTicks}
 }

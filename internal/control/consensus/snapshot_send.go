@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
@@ -150,8 +151,10 @@ func (r *Replica) sendNextChunk(s *outgoingSnapshot, missingFiles []uint64) {
 	defer r.host.unlock()
 	r.lock()
 	if err != nil {
-		s.nextSequence = 0 // The files are not worth resuming.
-		r.scrub.recordFailedRead()
+		if !errors.Is(err, ErrStopped) { // A flush that has timed out says nothing about the files.
+			s.nextSequence = 0 // They are not worth resuming.
+			r.scrub.recordFailedRead()
+		}
 		r.finishOutgoingSnapshot(false)
 		return
 	}

@@ -125,11 +125,12 @@ func (m *Mover) planRound(ctx context.Context, groups []groupStats) (goals []Goa
 			continue
 		}
 		span, err := m.suggestSpan(ctx, planned, sourceCell != targetCell)
-		if err != nil && len(goals) == 0 {
+		switch {
+		case err != nil && len(goals) == 0:
 			return nil, false, err
-		} else if err != nil {
-			break
-		} else if span == nil {
+		case err != nil:
+			return goals, hasMoveByLoad, nil
+		case span == nil:
 			rejected = append(rejected, planned)
 			continue
 		}
