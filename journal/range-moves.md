@@ -42,7 +42,7 @@ At first nothing failed without the cursor check, because a stale chunk also rew
 ## Limits
 
 - Between the release and the route change, about two commits long, gateways cannot reach the span. If the root group loses its quorum exactly then, or the target its own, the span waits for it.
-- One move runs at a time, and its chunks pass through the root leader.
+- Chunks pass through the root leader. One move ran at a time until the [rounds](#rounds).
 
 ## 504 without a fault
 
@@ -64,3 +64,22 @@ whenever any root voter starts, so this also happened when a fault had just ende
 
 The wrong guess was that three interruptions are rare: a request waits behind all earlier ones, of 3 to 11 s each. No get or put failed in either run, and in the second, writes were frozen for 36 to 79 ms (8 moves).
 `--accept-loss` gets no new deadline, because it must not apply to a later loss.
+
+## Rounds
+
+A move copied 256 heads at a time with a pause of 8 ms, purged 64 with a pause of 4 ms, and ran alone: 8,900 keys a second in the whole cluster (calculated).
+
+**One move.** The fixed pauses predate the budget, which now paces both phases at the urgent priority. Chunks have up to 1,024 heads within the same 128 KiB, and three of them overlap: one is exported, one verified and one imported.
+They stop overlapping when a step takes over 0.6 s, because the target refuses a chunk whose time is 5 s old. The budget's minimum was twice the group's write rate for the copy and for the purge, which together only equals an import. It is now four times.
+
+**Several moves** (reasoned; only the last was built).
+
+| option | verdict |
+|---|---|
+| One cell in the root group per move | The route repair, a gateway without the root group and the write deadlines all assume that at most one span is released under the routes of one epoch. Each would have to handle several. |
+| Independent drivers that share the cell, and start whenever two groups are free | No group waits for another. But the planner, the requests and the repair become concurrent, and the simulation cannot run channels. |
+| **Rounds:** the cell has several moves, and only the outermost record may be frozen | The root group and the repair read that record as before, and abandon the others, which have released nothing or are routed. A round lasts as long as its slowest move. |
+
+A move that has caught up swaps itself into the outermost record by a compare-and-set, so this also holds beside an old driver. Until then it keeps copying changes.
+A save that fails ends all saves of its round. Otherwise another move's save could store `is_routed` without the routes.
+The repair's rule that the higher move number is the later claim still holds: each group's numbers increase, and a key passes from group to group.

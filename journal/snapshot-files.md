@@ -14,3 +14,57 @@ In a [rehearsal](offline-fill.md), two replacements had not begun their snapshot
 With 700,000 keys, all processes on 2 cores and 8,000 requests/s, the voter had its snapshot 64 s after the kill, of which 12 s were the detection. Beside it, the old code had not begun the transfer after 120 s (one run each).
 
 **Wrong guess:** that the floor was the only limit. On cores that are 92% busy, a thread of low priority gets 0.2 cores whatever its share, and 10 million keys were still being scanned after 130 s. That is intended: requests come first.
+
+## Files in place of records
+
+The [last measurement](log-archive.md) was a scrub of 220 s on one core, and then a transfer of 360 s at 50 MB/s, for 80 million keys. Any change of leader repeated both.
+The sender merged and encoded every record, and the receiver built every table again. A checkpoint's files need neither.
+
+### Resuming (reasoned; only the last was built)
+
+Replicas with equal records have different files, so no other replica can continue a transfer of files.
+
+| option | verdict |
+|---|---|
+| All voters keep a checkpoint at the scrub entry, and any of them continues from a key | That needs records again, or tables that are cut at a key in every level. |
+| The sender continues as a follower | Its successor has not archived the log since the checkpoint. The receiver could also acknowledge, to a deposed leader, an index that a later term committed. The gate would have to run on followers. |
+| The sender keeps its checkpoint across restarts | The log after it must then be kept too, by whoever leads. |
+| **The receiver keeps files under their hashes, and the leadership returns to their sender** | Every attempt takes a new checkpoint, and sends what has changed. Only a leader sends, so no rule of Raft or of the gate changes. |
+
+A file's hash is that of its page checksums, which the sender has in memory, and the receiver computes as it writes. An interruption loses the file in transit.
+A sender that never returns costs the whole transfer. A sender that restarts or loses the leadership before the gate opens costs another scrub.
+
+### The scrub
+
+I11 forbids installing a state that no second voter has confirmed, but not sending it. So a **prefetch** sends the files while the gate waits, and the admitted snapshot is an ordinary resumption.
+The other way, to hold back the last chunk, would install a checkpoint from before the scrub, without the scrub's findings, and with minutes of log to replay.
+
+The digest was one hash over the records in key order, so one core computed it. From feature level 3 it is a sum, and workers take key ranges. An entry's own checksum shows that level, so there is no new kind of entry.
+
+A failed read of a checkpoint does not mark the store as damaged. A prefetch reads tables that no scrub has verified, and two of three replicas that become empty together cannot rejoin. The failure ends the gate's permit, and the next scrub decides.
+Pebble copies the MANIFEST up to the first record that looks like its end, which is the [loss of 33f4980](replica-integrity.md) again, so the sender verifies the MANIFEST after each checkpoint.
+
+File sizes depend on the timing of compactions, and at first a seed of the consensus simulation did not replay. Simulations now cut every snapshot into a fixed number of chunks.
+
+### Measurements
+
+One group of 10 million keys (1.2 GB) with 3 voters, at 10,000 requests/s of which 6.5% are writes. All 10 nodes and the generator shared 8 cores, from which the host withheld up to a tenth.
+A follower is killed, and counts as dead after 12 s. One run each; the seconds are from then on.
+
+| state | scrub | transfer | until installed |
+|---|--:|--:|--:|
+| records, before this work (with 4 threads per process, and idle cores) | about 38 | about 15, afterwards | 54 |
+| files, 4 workers, a floor of a quarter of the cores | 56 | about 10, meanwhile | 57 |
+| and tables verified by reads of 256 KiB | 54 | | 55 |
+| and an audit without allocations, 6 workers, a floor that doubles every 3 s up to half of the cores | 30 | | 31 |
+
+The admitted snapshot sent 6 to 9 MB, and was installed 0.4 to 1.1 s after the gate opened.
+
+**Wrong guess:** that workers would divide the scrub's time. The throttle bounded it, not one core: the leader's scan got 12.6 CPU-seconds in its first 25 s. The floor was still rising, and a slice that waits for a core is charged twice.
+A scan costs several microseconds per key, half of it in the audit, which computes two SHA-256 sums for each head.
+
+### Not built
+
+- **A gate's scrub without the audit** would take about half as long. Such a digest must confirm no copy, so it needs a kind of entry and a rule of its own.
+- **Resuming within a file**, and reusing the tables of the receiver's own old store.
+- **A faster confirmation.** The scrub after a snapshot still runs at the budget's share. Until it ends, the receiver counts toward no deletion.

@@ -26,7 +26,7 @@ In that phase, a gateway's request that has a write to the span can wait up to 4
 
 `TestMoveCatchesUpWithAWriterThatIsFasterThanTheCopy`.
 
-## It is not fixed
+## That was no fix
 
 The script failed at 6ededdb6, which looked like a regression. Three alternating runs on a separate machine of 32 cores showed that the fix above never sufficed:
 
@@ -37,3 +37,9 @@ The script failed at 6ededdb6, which looked like a regression. Three alternating
 
 The host withheld about a core in the first three runs. The newer commit takes more writes, which may be why it does worse. The likely cause, not traced, is the limit under "Cost":
 a delay of at most 400 ms does not hold back writers with 20,000 puts in flight. The throttle should refuse such writes, or the copy should send only each key's last change.
+
+## The second fix
+
+A request that had waited 400 ms was admitted, so 20,000 puts in flight passed the throttle at 50,000 a second. Its writes to the span are now answered as if the span were frozen, and the gateway repeats them; its other writes commit.
+A longer wait was rejected, because the other tenants in the request would share it. The throttle also lasts from the first backlog until the freeze. It used to end at the last chunk, and release all waiting writes just before the freeze.
+The copy is [faster](../range-moves.md#rounds) too. `TestThrottleRefusesOnlyTheSpansWritesThatHaveWaitedTooLong` covers the refusal.
