@@ -33,6 +33,7 @@ type Store struct {
 	path            string
 	cache           *blockCache // nil outside a host
 	options         *pebble.Options
+	disk            overlappingFS
 	tables          checksummedFS
 	compactions     compactionThrottle
 	manifest        atomic.Pointer[syncedManifest]
@@ -86,7 +87,8 @@ func NewMemoryStore() (*Store, error) {
 func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, error) {
 	path := h.directory.getStorePath(groupID, storeID)
 	logger := h.options.Logger.With("store", path)
-	store := &Store{id: storeID, path: path, cache: h.blockCache, tables: checksummedFS{FS: h.options.FS}}
+	store := &Store{id: storeID, path: path, cache: h.blockCache, disk: overlappingFS{FS: h.options.FS}}
+	store.tables.FS = &store.disk
 	store.referenceCount.Store(1)
 	store.onClose = func(err error) {
 		if store.isDamaged.Load() {

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -109,28 +108,6 @@ func (s *Snapshot) scanRecords(keys store.Bounds, visit func(id store.ChangeID, 
 	})
 }
 
-// ReadHeads sets heads[index] to the stored head of keys[index] for each of indexes, which it reorders.
-func (s *Snapshot) readHeads(keys, heads [][]byte, indexes []int) error {
-	slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
-	s.Iterator.SetBounds(nil, nil)
-	var copies store.Arena
-	databaseKey := make([]byte, 0, 128)
-	for _, index := range indexes {
-		heads[index], databaseKey = nil, store.AppendHeadKey(databaseKey[:0], keys[index])
-		// The default comparer's prefix is the whole key.
-		if s.Iterator.SeekPrefixGE(databaseKey) {
-			record, err := s.Iterator.ValueAndErr()
-			if err != nil {
-				return err
-			}
-			heads[index] = copies.Clone(s.codec.Decode(keys[index], record))
-		} else if err := s.Iterator.Error(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // ReadCachedHeads sets heads[index] to the stored head of keys[index] for every cached key, and returns
 // the indexes of the others. It does not wait for I/O.
 func (m *Machine) ReadCachedHeads(keys, heads [][]byte) (current Summary, missingIndexes []int, err error) {
@@ -156,7 +133,7 @@ func (m *Machine) ReadHeads(keys [][]byte, shouldFillCache bool) (heads [][]byte
 	return heads, basis, err
 }
 
-// LoadHeads is snapshot.ReadHeads on a new snapshot, whose state it returns.
+// LoadHeads is Snapshot.readHeads on a new snapshot, whose state it returns.
 func (m *Machine) LoadHeads(keys, heads [][]byte, indexes []int) (read Summary, err error) {
 	err = m.ReadSnapshot(func(s *Snapshot) error {
 		read = s.Summary
