@@ -22,7 +22,7 @@ A fifth of the deployment ran with 400 million keys, 120 storage nodes of 10 mil
 - **Scans** of large groups rotate over the replicas by prefix, with two workers. A pass that has listed nothing may still share.
 - **The budget** lets scans and comparisons rise to half of their rate while a quarter of the cores is idle, whatever the latencies do. The byte rates still follow the latencies, which protect disks and links.
 - **Pulls** batch their lookups, and sort 262,144 positions at a time by radix. A refused asynchronous read is repeated as a whole.
-- **The status** estimates the bodies of all groups that a node is receiving from the average group. During the runs below it was within 0.4 million of the truth, of 9 million.
+- **The status** estimates the bodies of all groups that a node is receiving from the average group. Of 9 million bodies, it was at most 1.3 million too high in the runs below, because the copies of running passes raise the average.
 
 ## Measured
 
@@ -42,6 +42,17 @@ Each column is one run. The first had 8 reserved cores; the others shared 24 cor
 | loss: largest resident size, MB (380 to 490 just afterwards) | 688 | 551 | 522 | 539 |
 
 The changes within a column were not measured singly. The second scan worker was in none of these runs but the last.
+
+The last version also ran once under each of two loads, whose generator shared the cores. The earlier version did not.
+
+| | 12,000 requests/s on 8 reserved cores | 4,000 requests/s on the saturated shared cores |
+|---|---|---|
+| restart, without requests | 50 s | 81 s |
+| loss | healthy after 132 s; the load ended at 118 s. About 30% of the cores were idle, and 7% stolen. | 2.2 million bodies after 225 s, and the first only after 95 s: the throttle leaves a node 0.004 cores |
+| unfinished passes; largest resident size | 0; 598 MB | 16; 540 MB |
+| requests | None was wrong. 12,600 were refused in 5 s near the repair's start, and none in the 85 s after that. Cold caches had caused 56,000 refusals before the kill. | not evaluated |
+
+So **the target of no displaced request is missed** at the start, and the cause of that burst was not found.
 
 ## Wrong guesses
 
