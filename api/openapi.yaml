@@ -1571,6 +1571,7 @@ components:
         history: {$ref: "#/components/schemas/Duration"}
         has_atomic_writes: {type: boolean}
         allowed_origins: {type: array, items: {type: string}}
+        token_name: {type: string, maxLength: 64, description: "The name of the first token."}
     CreateTenantResponse:
       type: object
       required: [name, token, token_id]
@@ -1650,6 +1651,7 @@ components:
     CreateTokenRequest:
       type: object
       properties:
+        name: {type: string, maxLength: 64, description: "A label for lists and the audit log, of up to 64 bytes. It need not be unique."}
         read_only: {type: boolean}
         edge: {type: boolean, description: "Only for POST /v1/admin/tokens."}
     Token:
@@ -1657,6 +1659,7 @@ components:
       required: [id, read_only, created_at]
       properties:
         id: {type: string}
+        name: {type: string}
         token: {type: string, description: "Only when the token is created."}
         read_only: {type: boolean}
         edge: {type: boolean}

@@ -84,19 +84,24 @@ func (c *Client) ListAdminTokens(ctx context.Context) (*TokenList, error) {
 	return get[TokenList](ctx, c, "/tokens")
 }
 
+// CreateClusterToken adds the admin, monitoring or edge token that request describes.
+func (c *Client) CreateClusterToken(ctx context.Context, request CreateTokenRequest) (*Token, error) {
+	return post[Token](ctx, c, "/tokens", request)
+}
+
 // CreateAdminToken adds an admin token.
 func (c *Client) CreateAdminToken(ctx context.Context) (*Token, error) {
-	return post[Token](ctx, c, "/tokens", nil)
+	return c.CreateClusterToken(ctx, CreateTokenRequest{})
 }
 
 // CreateMonitoringToken adds a token that permits only metrics and the status.
 func (c *Client) CreateMonitoringToken(ctx context.Context) (*Token, error) {
-	return post[Token](ctx, c, "/tokens", CreateTokenRequest{ReadOnly: true})
+	return c.CreateClusterToken(ctx, CreateTokenRequest{ReadOnly: true})
 }
 
 // CreateEdgeToken adds a token that opens every tenant's routes, with that tenant's limits and bill, and no admin route.
 func (c *Client) CreateEdgeToken(ctx context.Context) (*Token, error) {
-	return post[Token](ctx, c, "/tokens", CreateTokenRequest{Edge: true})
+	return c.CreateClusterToken(ctx, CreateTokenRequest{Edge: true})
 }
 
 // RevokeAdminToken revokes an admin, monitoring or edge token.

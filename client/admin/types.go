@@ -191,7 +191,7 @@ type UpdateSettingsRequest struct {
 	IsCollectionPaused   *bool     `json:"is_collection_paused,omitempty"`
 }
 
-// CreateTenantRequest is the body of POST /tenants. Its fields have the meaning of those of Tenant.
+// CreateTenantRequest is the body of POST /tenants. Its settings have the meaning of those of Tenant.
 type CreateTenantRequest struct {
 	Name                   string   `json:"name"`
 	Title                  string   `json:"title,omitempty"`
@@ -201,6 +201,8 @@ type CreateTenantRequest struct {
 	HasAtomicWrites        bool     `json:"has_atomic_writes,omitempty"`
 	History                Duration `json:"history,omitempty"`
 	AllowedOrigins         []string `json:"allowed_origins,omitempty"`
+	// TokenName is the Name of the tenant's first token.
+	TokenName string `json:"token_name,omitempty"`
 }
 
 // CreateTenantResponse answers POST /tenants (201). The token cannot be read again.
@@ -263,7 +265,9 @@ type UpdateTenantRequest struct {
 
 // CreateTokenRequest is the body of POST /tenants/{name}/tokens, and of POST /tokens, where ReadOnly makes a monitoring token.
 type CreateTokenRequest struct {
-	ReadOnly bool `json:"read_only"`
+	// Name is a label for lists and the audit log, of up to 64 bytes. It need not be unique.
+	Name     string `json:"name,omitempty"`
+	ReadOnly bool   `json:"read_only"`
 	// Edge, only in POST /tokens, makes an edge token.
 	Edge bool `json:"edge,omitempty"`
 }
@@ -271,6 +275,7 @@ type CreateTokenRequest struct {
 // Token answers POST /tenants/{name}/tokens and POST /tokens (201). Only those answers set the field Token.
 type Token struct {
 	ID        string    `json:"id"`
+	Name      string    `json:"name,omitempty"`
 	Token     string    `json:"token,omitempty"`
 	ReadOnly  bool      `json:"read_only"`
 	Edge      bool      `json:"edge,omitempty"`

@@ -73,11 +73,11 @@ func checkTenantCommands(t *testing.T, sh shell) {
 	require.Contains(t, sh.run("tenant", "list", "--limit", "2"), "next page: --cursor shop\n")
 	require.Regexp(t, `^NAME.*\nshop-2 +active +1 +2.0 MiB +7/s\n$`, sh.run("tenant", "list", "--cursor", "shop"))
 
-	token := runJSON[admin.Token](sh, "tenant", "token", "create", "shop", "--read-only")
+	token := runJSON[admin.Token](sh, "tenant", "token", "create", "shop", "--read-only", "--name", "reports")
 	reader := sh.withVariable(discovery.TokenVariable, token.Token)
 	require.Equal(t, "v", reader.run("get", "k"))
 	reader.requireFailure(1, "status 403", "delete", "k")
-	require.Regexp(t, token.ID+" +read-only", sh.run("tenant", "token", "list", "shop"))
+	require.Regexp(t, token.ID+" +read-only .* reports", sh.run("tenant", "token", "list", "shop"))
 	sh.run("tenant", "token", "revoke", "shop", token.ID)
 	waitForRefusal(reader, "get", "k")
 

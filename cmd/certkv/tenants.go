@@ -7,6 +7,8 @@ import (
 	"github.com/corvane/certkv/internal/cli/display"
 )
 
+const tokenNameUsage = "label of the token in lists and the audit log, up to 64 bytes"
+
 func newTenantsCommand() *cobra.Command {
 	return newParentCommand("tenant", "Manage tenants, their limits and their tokens",
 		newTenantCreateCommand(),
@@ -46,6 +48,7 @@ func newTenantCreateCommand() *cobra.Command {
 		return show(call, display.AddCreatedTenant)(call.client.CreateConfiguredTenant(call.ctx, request))
 	})
 	addTenantSettingFlags(command, &request, &quota)
+	command.Flags().StringVar(&request.TokenName, "token-name", "", tokenNameUsage)
 	return command
 }
 
@@ -85,6 +88,7 @@ func newTenantTokenCommand() *cobra.Command {
 		return show(call, display.AddCreatedToken)(call.client.CreateTenantToken(call.ctx, call.arguments[0], request))
 	})
 	create.Flags().BoolVar(&request.ReadOnly, "read-only", false, "permit only get and list")
+	create.Flags().StringVar(&request.Name, "name", "", tokenNameUsage)
 	return newParentCommand("token", "Manage a tenant's tokens", create,
 		newAdminCommand("list TENANT", "List a tenant's tokens", expectArguments(1, 1), func(call *adminCall) error {
 			tenant, err := call.client.GetTenant(call.ctx, call.arguments[0])
@@ -100,18 +104,13 @@ func newTenantTokenCommand() *cobra.Command {
 }
 
 func newAdminTokenCommand() *cobra.Command {
-	var isMonitoring, isEdge bool
+	var request admin.CreateTokenRequest
 	create := newAdminCommand("create", "Add an admin token and show it, once", cobra.NoArgs, func(call *adminCall) error {
-		if isEdge {
-			return show(call, display.AddCreatedToken)(call.client.CreateEdgeToken(call.ctx))
-		}
-		if isMonitoring {
-			return show(call, display.AddCreatedToken)(call.client.CreateMonitoringToken(call.ctx))
-		}
-		return show(call, display.AddCreatedToken)(call.client.CreateAdminToken(call.ctx))
+		return show(call, display.AddCreatedToken)(call.client.CreateClusterToken(call.ctx, request))
 	})
-	create.Flags().BoolVar(&isMonitoring, "monitoring", false, "permit only metrics and the status; the token is listed as read-only")
-	create.Flags().BoolVar(&isEdge, "edge", false, "permit every tenant's routes, with that tenant's limits and bill, and no admin route")
+	create.Flags().StringVar(&request.Name, "name", "", tokenNameUsage)
+	create.Flags().BoolVar(&request.ReadOnly, "monitoring", false, "permit only metrics and the status; the token is listed as read-only")
+	create.Flags().BoolVar(&request.Edge, "edge", false, "permit every tenant's routes, with that tenant's limits and bill, and no admin route")
 	create.MarkFlagsMutuallyExclusive("monitoring", "edge")
 	return newParentCommand("admin-token", "Manage admin tokens; to rotate, create a new one and revoke the old", create,
 		newAdminCommand("list", "List admin tokens", cobra.NoArgs, func(call *adminCall) error {

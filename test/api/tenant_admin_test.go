@@ -1,12 +1,17 @@
 package api_test
 
 import (
+	"os"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cli/localcluster"
 )
 
 func TestSettingsOfACreatedTenantHoldFromItsFirstRequest(t *testing.T) {
@@ -52,4 +57,33 @@ func TestTenantPagesKeepTheTenantsOfANameTogether(t *testing.T) {
 	for _, query := range []string{"limit=0", "limit=10001", "cursor=%20"} {
 		callAdmin(t, 400, "GET", "/tenants?"+query, "")
 	}
+}
+
+func TestTokenNamesAppearInListsAndTheAuditLog(t *testing.T) {
+	name := createNamespace(t).Name + "-named"
+	callAdmin(t, 201, "POST", "/tenants", `{"name": "`+name+`", "token_name": "first"}`)
+	callAdmin(t, 201, "POST", "/tenants/"+name+"/tokens", `{"name": "zweites Gerät"}`)
+	for _, invalid := range []string{`a\nb`, strings.Repeat("a", 65)} {
+		callAdmin(t, 400, "POST", "/tokens", `{"name": "`+invalid+`"}`)
+	}
+	tenant := decodeJSON[admin.Tenant](t, callAdmin(t, 200, "GET", "/tenants/"+name, ""))
+	require.Equal(t, []string{"first", "zweites Gerät"}, []string{tenant.Tokens[0].Name, tenant.Tokens[1].Name})
+
+	token := decodeJSON[admin.Token](t, callAdmin(t, 201, "POST", "/tokens", `{"name": "nightly backup"}`))
+	require.Contains(t, string(callAdmin(t, 200, "GET", "/tokens", "").body), `"name":"nightly backup"`)
+	requireStatus(t, 404, newRequest(t, token.Token, "GET", "/v1/keys/k", "", "X-Tenant-Id", tenant.ID))
+	requireStatus(t, 204, newRequest(t, token.Token, "DELETE", "/v1/admin/tokens/"+token.ID, ""))
+	requireLogRecord(t, `admin token used on tenant data.*`+name+`.*"token_name":"nightly backup"`)
+	requireLogRecord(t, `admin action.*"token_name":"nightly backup".*DELETE`)
+}
+
+func requireLogRecord(t *testing.T, pattern string) {
+	t.Helper()
+	expected := regexp.MustCompile(pattern)
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(description.Nodes, func(node localcluster.Node) bool {
+			content, _ := os.ReadFile(node.LogFile)
+			return expected.Match(content)
+		})
+	}, waitTimeout, pollInterval, "no log has %s", pattern)
 }

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -77,15 +78,18 @@ func describeTenantState(tenant *admin.Tenant) string {
 
 // AddTokens shows one row per token.
 func AddTokens(table *Table, list *admin.TokenList) {
-	table.AddRow("TOKEN ID", "ACCESS", "CREATED")
+	table.AddRow("TOKEN ID", "ACCESS", "CREATED", "NAME")
 	for _, token := range list.Tokens {
-		table.AddRow(token.ID, describeAccess(&token), formatTime(token.CreatedAt))
+		table.AddRow(token.ID, describeAccess(&token), formatTime(token.CreatedAt), cmp.Or(token.Name, "-"))
 	}
 }
 
 // AddCreatedToken shows a new token.
 func AddCreatedToken(table *Table, token *admin.Token) {
 	table.AddRow("token id", token.ID)
+	if token.Name != "" {
+		table.AddRow("name", token.Name)
+	}
 	table.AddRow("access", describeAccess(token))
 	table.AddRow("token", token.Token)
 }

@@ -39,6 +39,16 @@ func (t *Tenants) FindGrant(hash TokenHash) (Grant, bool) {
 	return t.table.findGrant(hash)
 }
 
+// GetAdminTokenName returns "" for a token that has no name, or is revoked.
+func (t *Tenants) GetAdminTokenName(tokenID string) string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if index := slices.IndexFunc(t.adminTokens, func(token *wire.Token) bool { return token.Id == tokenID }); index >= 0 {
+		return t.adminTokens[index].Name
+	}
+	return ""
+}
+
 // GetTokenSecret returns the secret that signs scoped tokens, or "" if the cluster has none yet.
 func (t *Tenants) GetTokenSecret() string {
 	t.mutex.RLock()

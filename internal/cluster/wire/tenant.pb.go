@@ -85,7 +85,9 @@ type Token struct {
 	CreatedAt  int64  `protobuf:"varint,4,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// Among the admin tokens: opens every tenant's routes, and nothing else. From feature level 3 on. It comes with
 	// is_read_only, so that a program which ignores this field never takes the token for an admin token.
-	IsEdge        bool `protobuf:"varint,5,opt,name=is_edge,json=isEdge,proto3" json:"is_edge,omitempty"`
+	IsEdge bool `protobuf:"varint,5,opt,name=is_edge,json=isEdge,proto3" json:"is_edge,omitempty"`
+	// A label for lists and the audit log, which need not be unique. From feature level 3 on.
+	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *Token) GetIsEdge() bool {
 		return x.IsEdge
 	}
 	return false
+}
+
+func (x *Token) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type Tenant struct {
@@ -600,7 +609,7 @@ var File_internal_cluster_wire_tenant_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/cluster/wire/tenant.proto\x12\x06certkv\x1a'internal/cluster/wire/incarnation.proto\"\x85\x01\n" +
+	"\"internal/cluster/wire/tenant.proto\x12\x06certkv\x1a'internal/cluster/wire/incarnation.proto\"\x99\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12 \n" +
@@ -608,7 +617,8 @@ const file_internal_cluster_wire_tenant_proto_rawDesc = "" +
 	"isReadOnly\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x04 \x01(\x03R\tcreatedAt\x12\x17\n" +
-	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\"\xa8\x04\n" +
+	"\ais_edge\x18\x05 \x01(\bR\x06isEdge\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\"\xa8\x04\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +

@@ -115,7 +115,7 @@ func (c *call) importTokens(tenantID uint64, tokens []*wire.Token) error {
 		if size := len(clustermap.TokenHash{}); len(token.Hash) != size || token.Id == "" {
 			return root.Refuse(root.ReasonInvalid, "token %q has a hash of %d bytes; expected an id and %d bytes", token.Id, len(token.Hash), size)
 		}
-		if err := c.checkEdgeToken(token, tenantID); err != nil {
+		if err := c.checkToken(token, tenantID); err != nil {
 			return err
 		}
 		if c.hasOtherOwner(token, tenantID) {

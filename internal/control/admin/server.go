@@ -137,6 +137,7 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	if !isPermitted {
 		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant, edge or monitoring token; this route needs an admin token"})
 	}
+	tokenName := state.Tenants.GetAdminTokenName(grant.TokenID) // The request may revoke its own token.
 	response, err := s.dispatch(ctx, request, &call{
 		router: s.router, credentials: s.credentials, state: state, leader: leader, token: request.Token, seed: request.Seed, body: request.Body, gatewayID: gatewayID,
 		probeGateways: s.gateways, isRestart: request.IsRestart, startClockMs: state.Header.ClockMs,
@@ -146,7 +147,7 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	}
 	if request.Method != http.MethodGet {
 		// No request body of this API contains a secret.
-		s.logger.Info("admin action", "token_id", grant.TokenID, "method", request.Method, "target", request.Target,
+		s.logger.Info("admin action", "token_id", grant.TokenID, "token_name", tokenName, "method", request.Method, "target", request.Target,
 			"body", string(request.Body[:min(len(request.Body), 512)]), "status", response.GetStatus(), "error", err)
 	}
 	return response, err

@@ -88,7 +88,9 @@ func createTenant(c *call) (int, any, error) {
 		IsRateLimitClusterWide: request.IsRateLimitClusterWide, HasAtomicWrites: request.HasAtomicWrites, AllowedOrigins: request.AllowedOrigins,
 		HistorySeconds: *cmp.Or(historySeconds, new(uint32)),
 	}
-	if err := cmp.Or(err, c.checkNewTenant(tenant), checkTenantTitle(request.Title)); err != nil {
+	_, token := c.generateToken(tenant.Nonce, false)
+	token.Name, tenant.Tokens = request.TokenName, []*wire.Token{token}
+	if err := cmp.Or(err, c.checkNewTenant(tenant), checkTenantTitle(request.Title), c.checkToken(token, 0)); err != nil {
 		return 0, nil, err
 	}
 	if c.isCreatorOf(c.state.Tenants.FindDeleted(request.Name)) {
@@ -114,8 +116,6 @@ func (c *call) proposeTenant(tenant *wire.Tenant) error {
 	if err := checkCapacityForTenant(c.state.Tenants.GetSize()); err != nil {
 		return err
 	}
-	_, token := c.generateToken(tenant.Nonce, false)
-	tenant.Tokens = []*wire.Token{token}
 	return c.propose(&root.Command{RequiresUniqueTitle: true, Kind: &root.Command_CreateTenant{CreateTenant: tenant}})
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -37,5 +38,17 @@ func TestDelayedAttemptsDoNotRecreateAPurgedTenantsIDOrTokens(t *testing.T) {
 	for _, token := range purged.Tokens {
 		_, isGranted := leader.state.Tenants.FindGrant(clustermap.TokenHash(token.Hash))
 		require.False(t, isGranted, "token %s", token.Id)
+	}
+}
+
+func TestTokenNamesAndNewSettingsNeedFeatureLevel3(t *testing.T) {
+	leader := &localLeader{state: root.NewState()}
+	leader.state.Map.Settings = &wire.Settings{FeatureLevel: release.FeatureLevel2}
+	for _, field := range []string{`"token_name": "a"`, `"history": "1h"`, `"has_atomic_writes": true`, `"is_rate_limit_cluster_wide": true`, `"allowed_origins": ["*"]`} {
+		require.ErrorContains(t, leader.callEndpoint(createTenant, field, "", `{"name": "shop", `+field+`}`), "level 3")
+	}
+	require.NoError(t, leader.callEndpoint(createTenant, "limits", "", `{"name": "shop", "quota_bytes": 1, "requests_per_second": 1}`))
+	for _, tenantName := range []string{"", "shop"} {
+		require.ErrorContains(t, leader.callEndpoint(createToken, "token", tenantName, `{"name": "a"}`), "level 3")
 	}
 }

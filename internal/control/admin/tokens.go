@@ -5,7 +5,9 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
+	"unicode"
 
 	api "github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
@@ -17,10 +19,12 @@ import (
 const (
 	tokenSecretSize = 24
 	tokenIDSize     = 6
+	// maxTokenNameBytes keeps a tenant's record within the size that the directory assumes.
+	maxTokenNameBytes = 64
 )
 
 func describeToken(token *wire.Token) api.Token {
-	return api.Token{ID: token.Id, ReadOnly: token.IsReadOnly && !token.IsEdge, Edge: token.IsEdge, CreatedAt: time.Unix(token.CreatedAt, 0).UTC()}
+	return api.Token{ID: token.Id, Name: token.Name, ReadOnly: token.IsReadOnly && !token.IsEdge, Edge: token.IsEdge, CreatedAt: time.Unix(token.CreatedAt, 0).UTC()}
 }
 
 func describeTokens(tokens []*wire.Token) []api.Token {
@@ -61,8 +65,8 @@ func createToken(c *call) (int, any, error) {
 		return 0, nil, root.Refuse(root.ReasonInvalid, "edge and read_only are both true; an edge token cannot be read-only")
 	}
 	text, token := c.generateToken(tenantID, request.ReadOnly || request.Edge)
-	token.IsEdge = request.Edge
-	if err := c.checkEdgeToken(token, tenantID); err != nil {
+	token.IsEdge, token.Name = request.Edge, request.Name
+	if err := c.checkToken(token, tenantID); err != nil {
 		return 0, nil, err
 	}
 	described := describeToken(token)
@@ -70,9 +74,14 @@ func createToken(c *call) (int, any, error) {
 	return http.StatusCreated, described, c.propose(&root.Command{Kind: &root.Command_AddToken{AddToken: &root.AddToken{TenantId: tenantID, Token: token}}})
 }
 
-// checkEdgeToken precedes the proposal of every new or imported token.
-func (c *call) checkEdgeToken(token *wire.Token, tenantID uint64) error {
+// checkToken precedes the proposal of every new or imported token.
+func (c *call) checkToken(token *wire.Token, tenantID uint64) error {
 	switch {
+	case len(token.Name) > maxTokenNameBytes || strings.ContainsFunc(token.Name, unicode.IsControl):
+		return root.Refuse(root.ReasonInvalid, "the token's name is %.140q; expected up to %d bytes, and no control character", token.Name, maxTokenNameBytes)
+	case token.Name != "" && !c.state.Map.HasFeatureLevel(release.FeatureLevel3):
+		return root.Refuse(root.ReasonConflict, "feature level is %d, and a token's name needs level %d; finish the upgrade first",
+			c.state.Map.Settings.GetFeatureLevel(), release.FeatureLevel3)
 	case !token.IsEdge:
 	case tenantID != 0 || !token.IsReadOnly:
 		return root.Refuse(root.ReasonInvalid, "an edge token belongs to no tenant; create it with `certkv admin-token create --edge`")

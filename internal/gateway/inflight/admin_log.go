@@ -12,8 +12,8 @@ import (
 const adminLogInterval = time.Minute
 
 type adminUse struct {
-	tokenID, tenant string
-	kind            RequestKind
+	tokenID, tokenName, tenant string
+	kind                       RequestKind
 }
 
 // adminLog logs the uses of admin tokens on tenants' data: the first of an interval at once, and then the number of its repeats.
@@ -30,7 +30,8 @@ func newAdminLog(logger *slog.Logger) *adminLog {
 
 // LogAdminUse records that the request's admin token acts on the data of its tenant.
 func (r *Request) LogAdminUse(kind RequestKind) {
-	log, use := r.admitter.adminLog, adminUse{r.adminTokenID, r.Tenant.Name, kind}
+	tokenName := r.admitter.Directory.GetTenants().GetAdminTokenName(r.adminTokenID)
+	log, use := r.admitter.adminLog, adminUse{r.adminTokenID, tokenName, r.Tenant.Name, kind}
 	if log.countUse(use) {
 		r.Task.Detach() // The log may block.
 		log.writeRecord(use, 1)
@@ -51,7 +52,7 @@ func (l *adminLog) countUse(use adminUse) (isFirst bool) {
 
 func (l *adminLog) writeRecord(use adminUse, requestCount int) {
 	l.logger.Warn("admin token used on tenant data",
-		"token_id", use.tokenID, "tenant", use.tenant, "kind", kindNames[use.kind], "request_count", requestCount)
+		"token_id", use.tokenID, "tenant", use.tenant, "kind", kindNames[use.kind], "request_count", requestCount, "token_name", use.tokenName)
 }
 
 // logRepeats also logs those of the interval in which ctx ends.
