@@ -146,6 +146,8 @@ Each file records one design decision: the problem, every option with its number
 
 - [multiplexing](multiplexing.md): many operations in one request
 - [list-options](list-options.md): lists in reverse, between bounds, and with values
+- [increments](increments.md): combined increments, and turns between gateways
+- [atomic-writes](atomic-writes.md): one command with several keys, and tenants that stay in one group
 - [change-feed](change-feed.md): changes, cursors and waits
 - [streams](streams.md): one duplex connection for all tenants
 - [edge-process](edge-process.md): the process on each edge host, its cache and its cost
