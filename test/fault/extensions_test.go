@@ -2,6 +2,8 @@ package fault
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +38,39 @@ func TestExtensionsSurviveMovesAndFailovers(t *testing.T) {
 		}
 		s.requireFullRepair()
 		s.requireEqualReplicas()
+	})
+}
+
+// Each tenant has a mover of its own. The wiped node then gets snapshots of groups that are importing and exporting.
+func TestConcurrentMovesSurviveFailoversAndSnapshots(t *testing.T) {
+	testcluster.RequireFullSuite(t)
+	runScenario(t, func(s *scenario) {
+		s.enableExtensions()
+		s.startFeeds(s.listEndpoints(nil))
+		s.startLoad()
+		s.waitForCollection(s.startCollection()) // Later ones delete whenever no range moves between their lists.
+		for _, tenant := range s.recorder.GetTenants() {
+			s.startRangeMovesOf([]string{tenant})
+		}
+		for _, inject := range []injector{killNodes, pauseNodes, wipeDisks} {
+			for _, kind := range []string{"root", "index"} {
+				undo := inject(s, s.FindBusiestGroup(kind).Leader)
+				time.Sleep(faultDuration)
+				undo()
+				s.waitForRecovery()
+			}
+		}
+		s.requireFullRepair()
+		s.requireEqualReplicas()
+	}, func(options *testcluster.Options) { options.IndexGroupCount = 8 })
+}
+
+func (s *scenario) waitForCollection(successCount *atomic.Int64) {
+	s.WaitUntil("a collection ends", func(context.Context) error {
+		if successCount.Load() == 0 {
+			return errors.New("none has succeeded")
+		}
+		return nil
 	})
 }
 

@@ -24,7 +24,8 @@ func (s *scenario) startRangeMovesOf(tenants []string) {
 			groupIDs = append(groupIDs, group.ID)
 		}
 	}
-	random := rand.New(rand.NewPCG(*seed, 1))
+	s.moverCount++
+	random := rand.New(rand.NewPCG(*seed, s.moverCount))
 	s.startRepeatedCall("/v1/admin/ranges/move", func() any {
 		// The workload starts a new prefix about every 10 s, and hot keys stay in the first ones.
 		prefix := fmt.Sprintf("p%05d/", random.IntN(1+random.IntN(1+int(s.recorder.GetTime()/(10*time.Second)))))

@@ -45,6 +45,7 @@ type scenario struct {
 	cancelBackground  context.CancelFunc
 	background        sync.WaitGroup
 	lastValueID       uint64
+	moverCount        uint64
 }
 
 // runScenario runs script on a new cluster, and then checks the history against every promise.
