@@ -83,3 +83,6 @@ They stop overlapping when a step takes over 0.6 s, because the target refuses a
 A move that has caught up swaps itself into the outermost record by a compare-and-set, so this also holds beside an old driver. Until then it keeps copying changes.
 A save that fails ends all saves of its round. Otherwise another move's save could store `is_routed` without the routes.
 The repair's rule that the higher move number is the later claim still holds: each group's numbers increase, and a key passes from group to group.
+
+**A cost that the rate exposed.** With six tenants moving continually among 8 groups, half of the reconciliation passes ended unfinished, and backed off. A range that moves between a pass's two lists can be listed twice by one node, which voids the pass.
+The second list is now repeated without that replica. Unfinished passes fell from 176 of 352 to 32 of 368, and the longest `certkv reconcile` from 13 to 5 s (one run each, side by side).

@@ -88,6 +88,21 @@ func TestRangeThatOneNodeListsThroughTwoGroupsPermitsNoDeletion(t *testing.T) {
 	require.True(t, c.nodes[1].store.Has(live.StorageID))
 }
 
+func TestSecondListOfAMovedRangeIsRepeatedOnAnotherNode(t *testing.T) {
+	c, live := newTestCluster(t, 3), newBody(1, 100)
+	c.putKey("a", live, 1, 2)
+	c.fence()
+	low, high := c.groups[lowGroupID], c.groups[highGroupID]
+	low.unreachableNodeIDs, high.unreachableNodeIDs = []uint32{102, 103}, []uint32{101, 103}
+	c.runAfterLists(1, func() {
+		low.spans, high.spans, low.heads, high.heads = nil, []*wire.Span{{}}, nil, low.heads
+		low.unreachableNodeIDs, high.unreachableNodeIDs = []uint32{102}, []uint32{103}
+		c.runAfterLists(1, func() { high.unreachableNodeIDs = nil })
+	})
+	require.True(t, c.nodes[1].reconcileOne().IsComplete)
+	require.True(t, c.nodes[1].store.Has(live.StorageID))
+}
+
 func TestCollectionProceedsWhileSnapshotsDiffer(t *testing.T) {
 	c := newTestCluster(t, 3)
 	garbage := newBody(2, 100)

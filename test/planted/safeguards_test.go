@@ -134,7 +134,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"disjoint nodes for a moved range", "storage", "TestRangeThatOneNodeListsThroughTwoGroupsPermitsNoDeletion",
-		substitution{"storage/reconcile/list.go", " && !hasCommonSource(list.fencedSnapshots, second.fencedSnapshots)", ""},
+		substitution{"storage/reconcile/replicas.go", "earlier.NodeID == later.NodeID &&", "false &&"},
 	},
 	{
 		"completeness of the second list", "storage", "TestSingleReplicaPermitsRepairButNoDeletion",

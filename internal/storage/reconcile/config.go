@@ -37,7 +37,8 @@ type Store interface {
 // ReplicaResponse is the response of the replica on the node NodeID.
 type ReplicaResponse struct {
 	*wire.ListReferencesResponse
-	NodeID uint32
+	NodeID  uint32
+	groupID uint32 // set by the reconciler
 }
 
 // ReferenceLister asks replicas what the node must keep.

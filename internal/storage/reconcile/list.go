@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -124,7 +125,15 @@ func (r *Reconciler) confirmLists(ctx context.Context, passes []*pass, lists []r
 			indexes, completePasses = append(indexes, index), append(completePasses, passes[index])
 		}
 	}
-	secondLists, _ := r.listReferences(ctx, completePasses, query, answered)
+	var secondLists []referenceList
+	// A range that moves between the lists may be listed by one node twice. Failing the pass would repeat both after a delay.
+	for excluded, relistCount, hasExcluded := maps.Clone(answered), 0, true; hasExcluded && relistCount <= maxRelistCount; relistCount++ {
+		secondLists, _ = r.listReferences(ctx, completePasses, query, excluded)
+		hasExcluded = false
+		for position, index := range indexes {
+			hasExcluded = excluded.addCommonSources(lists[index].fencedSnapshots, secondLists[position].fencedSnapshots) || hasExcluded
+		}
+	}
 	gained := make([]referenceList, len(lists))
 	for position, index := range indexes {
 		list, second := &lists[index], secondLists[position]
@@ -232,6 +241,7 @@ func (r *Reconciler) queryGroup(ctx context.Context, groupID uint32, nodeIDs []u
 			r.config.Logger.Debug("cannot list references", "group_id", groupID, "error", err)
 			break
 		}
+		response.groupID = groupID
 		for index, encoded := range response.References {
 			answer := groupAnswer{encodedReferences: encoded, snapshot: response}
 			if len(response.Fingerprints) > 0 {

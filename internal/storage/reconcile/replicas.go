@@ -66,6 +66,16 @@ func (s *replicaSelector) recordAnswer(groupID, nodeID uint32) {
 	}
 }
 
+// addCommonSources adds the replicas of second whose nodes listed some of their keys for first, and reports whether any is new.
+func (s replicaSet) addCommonSources(first, second []ReplicaResponse) (hasAdded bool) {
+	for index, later := range second {
+		if nodeIDs := s[later.groupID]; !slices.Contains(nodeIDs, later.NodeID) && hasCommonSource(first, second[index:index+1]) {
+			s[later.groupID], hasAdded = append(slices.Clip(nodeIDs), later.NodeID), true
+		}
+	}
+	return hasAdded
+}
+
 // hasCommonSource reports whether one node listed some key for both lists. That happens if a range moves between
 // two groups that have replicas on one disk.
 func hasCommonSource(first, second []ReplicaResponse) bool {
