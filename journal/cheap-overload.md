@@ -65,8 +65,50 @@ What failed on the way:
 - **A light tenant lost 2%** while the flood drained to a new limit. A tenant with under half of the mean now always has room.
 - **A stalled group took all credits** at 3,000 requests/s, and the other group lost up to 40% (`stalled_group_fills_stream`). A crowded stream's requests now wait only 100 ms for such a lane.
 
+## A stalled group on a busy stream
+
+In [the runs at full density](large-runs.md), clients refused requests for lack of credit while one group was slow. The rule for a crowded stream had three gaps:
+
+- One tenant may have half of the credit, so it was refused for all groups before three quarters were in use.
+- A stalled lane also holds up to 6,144 requests in flight for 9 s, beside 7,500 waiters.
+- With a full backlog, a tenant lost its waiters in a healthy lane too, because the mean queue of thousands of tenants is short. In the model, 472 of a burst of 1,500 were refused. This also applied to HTTP.
+
+`stalled_group_fills_stream` now sends 16,000 gets/s, half of them to a stalled group, for 2 and for 2,000 tenants, and allows no refusal by the client. Each figure is one run.
+
+| design | the stall | cached gets at 2 / 4 times saturation, with a saturated generator |
+|---|---|--:|
+| before (at 20,000/s, on busy cores) | 109,790 of 240,577 found no credit, with 2 tenants | 35 / 3% |
+| a credit of 65,536, so that only the gateway's memory limits | none, and a light tenant lost 0 of 1,073; but on starved cores, goodput fell to 0 with 40,000 open | 0 / 0% |
+| **10,000, and two more for each request older than 100 ms** | none, and 0 of 1,073 | not run |
+
+The high credit was my first choice. It lets a client that is overloaded itself queue seconds of responses. Those requests have ended in the gateway, so they add no credit in the chosen design.
+Crowding now follows the memory of all streams, which is what several streams with one stalled group exhaust.
+
+## Large puts on a stream
+
+A trace of the limiter at 4 times saturation showed three faults. The changes were not measured apart.
+
+| fault | change |
+|---|---|
+| It used the waits of finished requests, which lag a growing queue. The first limit was near the 400 to 500 open requests, and took 3 s to reach the turns. | It counts the waiters for a turn. The first limit was 50. An interval without a success no longer resets the evidence. |
+| A limit that was too low left no backlog and ended, and the queue grew again. | One overloaded interval restores it within a second. |
+| The allowance for light tenants kept 150 puts open, with a median latency of 0.7 to 1 s. | It shrinks with the upload's size: about 85 are open, with 0.3 to 0.55 s. |
+
+| | goodput at 2 / 4 times | recovery, s | steal |
+|---|--:|--:|--:|
+| before, phases of 5 s | 87 / 3% | 5 / 4 | 2 to 3% |
+| after, phases of 8 s; two runs | 133 / 41%; 71 / 94% | 0 | 0% |
+
+The phases differ in length, so the rows' goodputs do not compare. **The target is still missed.** In three of the four phases, 270 to 580 puts were open before the limit held, and most responses of the next 2 to 4 s were late.
+After that, goodput was about the saturation. Refusing old waiters for a turn was not tried. A light tenant on the same stream lost 0.2 to 10% (7 and 21% before).
+1 MiB gets kept 96 / 87%. After the second phase they did not recover within 7 s: they fell to 250/s on cores that were a third idle, which suggests the shared disk, but that was not shown.
+
+**Passing over tenants with only late waiters lost** (`experiments/load-control/stale-tenants-last.patch`, which applies to the commit that added it). It was meant to end the slow recovery of 1 MiB puts over HTTP.
+In the model, over 90% in place of 34% of the new requests were in time. On real processes, recovery took over 7 s in all four phases, against 4 to over 7 without it.
+Goodput collapsed in two of those phases, to 0 and 26%, together with a saturated generator; without the patch it was 68 to 80%.
+
 ## What remains
 
-- After an overload of 1 MiB puts over HTTP, recovery still takes 3 to 6 s. Tenants with only late waiters keep their turns. Passing them over was not tried, because a flood of new requests could then starve a tenant.
+- After an overload of 1 MiB puts over HTTP, recovery still takes 3 to 6 s. Tenants with only late waiters keep their turns.
 - A limit counts requests, not work, and applies to a whole stream.
 - The shipped proxies were not measured again.

@@ -69,7 +69,7 @@ func (c *Conn) Start(ctx context.Context, call *Call, request Request) error {
 	switch {
 	case c.isRetired.Load():
 		err = errRetired
-	case len(c.waiting[request.Tenant]) == 0 && c.hasRoomLocked(request.Tenant, now):
+	case len(c.waiting[request.Tenant]) == 0 && c.hasRoomLocked(&request, now):
 		c.openCallLocked(call, request, now)
 	case request.WaitsForCredit:
 		return c.waitAndUnlock(ctx, call, request)

@@ -279,6 +279,21 @@ func TestLimitRefusesFloodsAndLeavesRoomForALightTenant(t *testing.T) {
 	}
 }
 
+func TestLargeUploadsOfManyTenantsStayNearTheLimit(t *testing.T) {
+	runWithGateway(t, 10_000, func(t *testing.T, g *fakeGateway) {
+		const limit = 16
+		g.send(newLimit(limit))
+		body, openCount := make([]byte, 1<<20), 0
+		for index := range 1000 {
+			if _, err := g.start(stream.Request{Tenant: fmt.Sprint(index % 64), Body: body}); err == nil {
+				openCount++
+			}
+		}
+		require.InDelta(t, 2*limit, openCount, limit)
+		require.Positive(t, g.countStarts("light"))
+	})
+}
+
 func TestLightTenantHasRoomWhileAFloodIsAboveANewLimit(t *testing.T) {
 	runWithGateway(t, 1900, func(t *testing.T, g *fakeGateway) {
 		require.Equal(t, 950, g.countStarts("flood"))

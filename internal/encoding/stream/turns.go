@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// limitOvershoot leaves room for tenants with few requests also under a low limit.
+	// limitOvershoot leaves room for tenants with few requests also under a low limit. It counts requests with an
+	// inline body: as many large uploads would be seconds of work.
 	limitOvershoot = 512
 	// maxCreditWait equals the longest wait in a gateway's backlog.
 	maxCreditWait = 4500 * time.Millisecond
@@ -25,13 +26,14 @@ type waitingCall struct {
 // It may have as many as the stream has credit left, so one tenant takes at most half of that. While the gateway sets a
 // limit, it may exceed that the more, the fewer it has. With under half of the tenants' mean, it also has room
 // while a flood is still far above a new limit. So a tenant with few requests finds room beside any flood.
-func (c *Conn) hasRoomLocked(tenant string, now time.Time) bool {
-	openCount := c.openCounts[tenant]
+func (c *Conn) hasRoomLocked(request *Request, now time.Time) bool {
+	openCount := c.openCounts[request.Tenant]
 	if openCount >= c.credit || now.After(c.limitEndsAt) {
 		return openCount < c.credit
 	}
 	isLight := 2*(1+openCount)*len(c.openCounts) <= len(c.calls)
-	return isLight || len(c.calls) < c.limit+(c.limit+limitOvershoot)/(1+openCount)
+	overshoot := limitOvershoot / (1 + len(request.Body)/MaxInlineBytes)
+	return isLight || len(c.calls) < c.limit+(c.limit+overshoot)/(1+openCount)
 }
 
 // waitAndUnlock returns once the request has been sent or refused.
@@ -73,7 +75,7 @@ func (c *Conn) startWaitingLocked(now time.Time) {
 		case c.isRetired.Load():
 			queue[0].result <- errRetired
 			queue, fullCount = queue[1:], 0
-		case c.hasRoomLocked(tenant, now):
+		case c.hasRoomLocked(&queue[0].request, now):
 			c.openCallLocked(queue[0].call, queue[0].request, now)
 			queue[0].result <- nil
 			queue, fullCount = queue[1:], 0

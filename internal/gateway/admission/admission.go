@@ -120,7 +120,7 @@ type Request struct {
 	Deadline time.Time
 	// Age is at least the time since the request arrived. Only a Waiter needs it.
 	Age time.Duration
-	// IsCrowding is set if the request's stream is running out of credit, which its requests to other lanes need too.
+	// IsCrowding is set if the request's stream is running out of memory, which the requests to other lanes need too.
 	IsCrowding bool
 	// Timeout, unless 0, is the time that remains of the caller's own timeout. No wait outlasts it.
 	Timeout time.Duration

@@ -210,6 +210,31 @@ func TestStalledGroupDelaysNoOtherGroup(t *testing.T) {
 	})
 }
 
+func TestFullBacklogOfAStalledGroupShedsNoWaiterOfAnother(t *testing.T) {
+	t.Parallel()
+	runModel(t, func(t *testing.T, m *model) {
+		stalled := &workload{backend: &backend{laneID: readLane, isStalled: true}, rate: 20_000, firstTenantID: 1, tenantCount: 5000}
+		m.offerLoad(1200*time.Millisecond, stalled)
+		require.GreaterOrEqual(t, m.CountWaiters(), maxWaiterCount)
+		burst := &workload{backend: &backend{laneID: otherLane, capacity: 10_000}, rate: 1_500_000, firstTenantID: 1}
+		m.offerLoad(time.Millisecond, burst)
+		m.offerLoad(500 * time.Millisecond)
+		require.Zero(t, burst.refusedCount)
+		require.Equal(t, burst.offeredCount, burst.goodCount)
+	})
+}
+
+func TestCrowdingFloodWaitsBriefly(t *testing.T) {
+	t.Parallel()
+	runModel(t, func(t *testing.T, m *model) {
+		flood := &workload{backend: &backend{laneID: readLane, capacity: 5000}, rate: 5000, isCrowding: true}
+		m.offerLoad(500*time.Millisecond, flood)
+		flood.rate = 10_000
+		m.offerLoad(time.Second, flood)
+		require.Less(t, m.CountWaiters(), 2*minFloodCount)
+	})
+}
+
 func TestWindowDoesNotLimitALoadBelowCapacity(t *testing.T) {
 	for name, change := range map[string]func(*workload){
 		"the leader becomes distant": func(w *workload) { w.backend.latency = 300 * time.Millisecond },

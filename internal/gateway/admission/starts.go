@@ -25,6 +25,8 @@ const (
 
 	// A lane leaves as many of maxRequests free as it holds, up to laneHeadroom.
 	laneHeadroom = maxRequests / 4
+	// A lane with under 1/shortLaneDivisor of the lanes' mean backlog loses no waiter to the others' excess.
+	shortLaneDivisor = 4
 	// A lane whose window is full, and whose requests do not end, is checked this often.
 	fullLaneCheckInterval = 20 * time.Millisecond
 )
@@ -125,7 +127,7 @@ func (q *startQueue) addWaiter(w *Waiter) {
 	}
 }
 
-func (s *Scheduler) shouldShedTenant(queue *tenantQueue, now eventloop.Instant) bool {
+func (s *Scheduler) shouldShedTenant(l *lane, queue *tenantQueue, now eventloop.Instant) bool {
 	waiterCount, tenantCount := s.CountWaiters(), 0
 	if waiterCount < sheddingWaiterCount || queue.waiters.Len() == 0 {
 		return false
@@ -134,8 +136,11 @@ func (s *Scheduler) shouldShedTenant(queue *tenantQueue, now eventloop.Instant) 
 	if !isLate && waiterCount < maxWaiterCount {
 		return false
 	}
-	for _, l := range s.starts.turns {
-		tenantCount += len(l.turns)
+	if shortLaneDivisor*int(l.waiterCount.Load())*max(len(s.starts.turns), 1) < waiterCount {
+		return false
+	}
+	for _, waiting := range s.starts.turns {
+		tenantCount += len(waiting.turns)
 	}
 	return queue.waiters.Len()*tenantCount >= waiterCount && s.shouldShed(waiterCount)
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
 
-// expiryResolution is the interval in which waiters share a timer.
-const expiryResolution = int64(time.Millisecond)
+const (
+	// expiryResolution is the interval in which waiters share a timer.
+	expiryResolution = int64(time.Millisecond)
+	// A tenant with more waiters in one lane floods it.
+	minFloodCount = 1024
+)
 
 // Waiter is a request in the backlog. It needs neither a task nor a timer of its own: if a request that waits cost more
 // than one that does not, a backlog would outlast its cause. The start queue's mutex guards the fields that change.
@@ -62,10 +66,11 @@ func (w *Waiter) Enqueue(resume eventloop.Work) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	w.queue = l.getTenant(w.request.TenantID)
-	shouldShed := w.scheduler.shouldShedTenant(w.queue, now)
+	shouldShed := w.scheduler.shouldShedTenant(l, w.queue, now)
 	q.addWaiter(w)
 	dueAt := eventloop.ConvertTime(w.request.getWaitDeadline(eventloop.ConvertInstant(now)))
-	if w.request.IsCrowding && float64(l.waiterCount.Load()) > l.rate*defaultTimeout.Seconds() { // The lane is stalled or slow.
+	isLaneSlow := float64(l.waiterCount.Load()) > l.rate*defaultTimeout.Seconds()
+	if w.request.IsCrowding && (isLaneSlow || w.queue.waiters.Len() > minFloodCount) {
 		dueAt = min(dueAt, now+int64(minWait))
 	}
 	q.setExpiry(w, dueAt)

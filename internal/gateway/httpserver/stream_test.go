@@ -187,15 +187,10 @@ func TestMalformedStreamedRequestFailsAlone(t *testing.T) {
 func TestViolationEndsTheStreamWithItsReason(t *testing.T) {
 	runWithEachScheme(t, func(t *testing.T, s *testServer) {
 		chunk := stream.Frame{Type: stream.TypeData, ID: 1, Body: []byte("a")}
-		var flood []stream.Frame
-		for id := range s.openStream().credit + 1 {
-			flood = append(flood, newUpload(uint32(id+1), 1))
-		}
 		for reason, frames := range map[string][]stream.Frame{
 			"is unknown":               {{Type: 99}},
 			"the limit is":             {newMessage(1, strings.Repeat("a", stream.MaxHeaderBytes), "")},
 			"that of an open request":  {newUpload(1, 1), newUpload(1, 1)},
-			"has no credit":            flood,
 			"its credit is 0":          {newUpload(1, 1), chunk},
 			"data after its last fram": {newMessage(1, "GET /v1/"+largeKey, ""), chunk},
 		} {

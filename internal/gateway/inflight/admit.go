@@ -91,8 +91,8 @@ func (r *Request) recordService(outcome Outcome, elapsed time.Duration) {
 	}
 }
 
-// GetBacklogTime returns how long a new request like this one would wait for its slot and its turn.
-func (r *Request) GetBacklogTime() time.Duration { return r.slot.GetBacklogTime() + r.timing.turnWait }
+// GetBacklogTime returns how long a new request like this one would wait for its slot.
+func (r *Request) GetBacklogTime() time.Duration { return r.slot.GetBacklogTime() }
 
 func (r *Request) isAdmitted() bool { return r.requestLease.GetSize() > 0 }
 

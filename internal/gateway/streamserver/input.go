@@ -194,5 +194,6 @@ func (s *session) openRequestLocked(frame stream.Frame) error {
 	request := s.server.takeRequest()
 	request.open(s, frame, lease)
 	s.requests[frame.ID], s.input.starts = request, append(s.input.starts, request.Work)
+	s.scheduleCreditCheckLocked()
 	return nil
 }

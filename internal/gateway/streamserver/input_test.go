@@ -2,11 +2,13 @@ package streamserver
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/encoding/stream"
+	"github.com/corvane/certkv/internal/platform/eventloop"
 	"github.com/corvane/certkv/internal/platform/fairshare"
 )
 
@@ -15,7 +17,7 @@ var promptArrival = time.Now().Add(time.Hour)
 
 // newUnconnectedSession starts no tasks, so its requests stay open and its output stays queued.
 func newUnconnectedSession(server *Server, shareID uint64) *session {
-	return &session{server: server, shareID: shareID, requests: map[uint32]*Request{}, credit: requestCredit}
+	return &session{server: server, shareID: shareID, requests: map[uint32]*Request{}, credit: requestCredit, transferTurns: fairshare.NewPool(transferTurnBytes)}
 }
 
 func (s *session) receiveFrame(t *testing.T, frame stream.Frame, arrivalTime time.Time) {
@@ -107,7 +109,7 @@ func FuzzHandleFrames(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		s := newUnconnectedSession(New(nil, newRequest), 1)
+		s := newUnconnectedSession(New(eventloop.NewStepped(), newRequest), 1)
 		rest, _ := s.handleFrames(input, promptArrival)
 		require.Less(t, len(rest), stream.MaxFrameBytes)
 		require.Equal(t, requestCredit, len(s.requests)+s.credit)
@@ -135,10 +137,49 @@ func TestRequestThatWaitsForAChangeReturnsItsCreditOnce(t *testing.T) {
 	require.Equal(t, requestCredit, s.credit)
 }
 
-func TestOnlyTheLastQuarterOfTheCreditIsCrowding(t *testing.T) {
-	s := newUnconnectedSession(New(nil, newRequest), 1)
-	for id := uint32(1); id <= requestCredit; id++ {
-		s.receiveFrame(t, newMessage(id), promptArrival)
-		require.Equal(t, id > requestCredit*3/4, s.requests[id].IsCrowding(), id)
+func TestRequestsOfAllStreamsAreCrowdingFromHalfOfTheMemoryOn(t *testing.T) {
+	server := New(nil, newRequest)
+	server.requestMemory = fairshare.NewPool(100 * requestOverheadBytes)
+	for count := uint64(1); count <= 80; count++ {
+		s := newUnconnectedSession(server, count)
+		s.receiveFrame(t, newMessage(1), promptArrival)
+		require.Equal(t, count > 50, s.requests[1].IsCrowding(), count)
 	}
+}
+
+func TestOverdueRequestsLeaveATenantItsShareOfTheCredit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := eventloop.NewStepped()
+		defer loop.Close()
+		s, lastID := newUnconnectedSession(New(loop, newRequest), 1), uint32(0)
+		waitForCheck := func() {
+			time.Sleep(overdueTime)
+			loop.Step()
+			s.takeFrames(t)
+		}
+		for range 4 {
+			for range requestCredit / 2 {
+				require.Less(t, len(s.requests), s.credit, "the client refuses the tenant's request")
+				lastID++
+				s.receiveFrame(t, newMessage(lastID), promptArrival)
+			}
+			waitForCheck()
+		}
+		for _, request := range s.requests {
+			request.Close()
+		}
+		waitForCheck()
+		require.Equal(t, requestCredit, s.credit+s.returnedCredit)
+		require.False(t, s.isCreditCheckScheduled)
+	})
+}
+
+func TestRequestBeyondTheCreditIsAViolation(t *testing.T) {
+	s := newUnconnectedSession(New(eventloop.NewStepped(), newRequest), 1)
+	for id := range uint32(requestCredit) {
+		s.receiveFrame(t, newMessage(id+1), promptArrival)
+	}
+	_, err := s.handleFrames(stream.AppendFrame(nil, newMessage(requestCredit+1)), promptArrival)
+	require.ErrorAs(t, err, new(protocolError))
+	require.ErrorContains(t, err, "has no credit")
 }

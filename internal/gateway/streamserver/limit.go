@@ -9,6 +9,8 @@ const (
 	// The limit starts after overloadIntervalCount intervals with a backlog that does not shrink, which a stall does
 	// not cause. It ends after calmIntervalCount intervals without any.
 	overloadIntervalCount, calmIntervalCount = 3, 5
+	// A limit that is too low also leaves no backlog. So for resumeTime after its end, one overloaded interval restores it.
+	resumeTime = time.Second
 	// A backlog counts only if this fraction of the successes has had one. The limit applies to all index groups, and
 	// to reads and writes, so it must not follow one that is slow.
 	minDelayedFraction = 0.75
@@ -24,37 +26,45 @@ type limiter struct {
 	arrivalCount, successCount, delayedCount int
 	backlogSum                               time.Duration
 
+	limitedAt                  time.Time // the end of the last interval with a limit
 	previousOpenCount          int
 	overloadedCount, calmCount int // of consecutive intervals
 }
 
-func (l *limiter) recordSuccess(backlogTime time.Duration) {
-	if l.successCount++; backlogTime > 0 {
+// recordSuccess takes how long a like request would wait for its lane, and whether it would wait for a transfer turn.
+func (l *limiter) recordSuccess(backlogTime time.Duration, needsTurn bool) {
+	if l.successCount++; backlogTime > 0 || needsTurn {
 		l.delayedCount, l.backlogSum = l.delayedCount+1, l.backlogSum+backlogTime
 	}
 }
 
-// updateLimit reports whether the client has to be told the limit.
-func (l *limiter) updateLimit(now time.Time, openCount int) (isDue bool) {
+// updateLimit reports whether the client has to be told the limit. It counts the waiters for transfer turns, because
+// the waits of finished requests show a growing queue seconds later.
+func (l *limiter) updateLimit(now time.Time, openCount, turnWaiterCount int) (isDue bool) {
 	elapsed := now.Sub(l.startedAt)
 	if elapsed < limitInterval {
 		return false
 	}
 	var backlogTime time.Duration
 	if l.delayedCount > 0 && float64(l.delayedCount) >= minDelayedFraction*float64(l.successCount) {
-		backlogTime = l.backlogSum / time.Duration(l.delayedCount)
+		backlogTime = (l.backlogSum + elapsed*time.Duration(turnWaiterCount)) / time.Duration(l.delayedCount)
 	}
 	// By Little's law, this many more open requests would bring the backlog to its target.
 	missingCount := int(float64(l.successCount) * float64(targetBacklogTime-backlogTime) / float64(elapsed))
-	l.overloadedCount = countConsecutive(l.overloadedCount, missingCount < 0 && openCount >= l.previousOpenCount*19/20)
+	if l.successCount > 0 { // Large values end in bursts.
+		l.overloadedCount = countConsecutive(l.overloadedCount, missingCount < 0 && openCount >= l.previousOpenCount*19/20)
+	}
 	l.calmCount = countConsecutive(l.calmCount, backlogTime == 0)
 	switch isDraining := l.arrivalCount < l.successCount/2; {
 	case l.calmCount >= calmIntervalCount:
 		l.limit = 0
-	case l.limit == 0 && l.overloadedCount >= overloadIntervalCount:
+	case l.limit == 0 && (l.overloadedCount >= overloadIntervalCount || l.overloadedCount > 0 && now.Sub(l.limitedAt) < resumeTime):
 		l.limit = max(openCount+missingCount, minLimit)
 	case l.limit > 0 && (missingCount > 0 || !isDraining):
 		l.limit = max(min(l.limit, openCount+max(missingCount, 0))+missingCount/2, l.limit/2, minLimit)
+	}
+	if l.limit > 0 {
+		l.limitedAt = now
 	}
 	l.startedAt, l.previousOpenCount = now, openCount
 	l.arrivalCount, l.successCount, l.delayedCount, l.backlogSum = 0, 0, 0, 0

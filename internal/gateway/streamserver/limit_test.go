@@ -32,13 +32,13 @@ func (m *limitModel) offerLoad(duration time.Duration, ratePerMs int, isStalled 
 		m.openCount, m.arrivalCount = m.openCount+acceptedCount, m.arrivalCount+acceptedCount+m.undelayedCount
 		refusedCount += ratePerMs - acceptedCount
 		for count := min(m.capacity, m.capacity*m.openCount/m.inServiceCount); count > 0 && !isStalled; count-- {
-			m.recordSuccess(m.getBacklogTime())
+			m.recordSuccess(m.getBacklogTime(), false)
 			m.openCount, servedCount = m.openCount-1, servedCount+1
 		}
 		for range m.undelayedCount {
-			m.recordSuccess(0)
+			m.recordSuccess(0, false)
 		}
-		m.updateLimit(m.now, m.openCount)
+		m.updateLimit(m.now, m.openCount, 0)
 	}
 	return servedCount, refusedCount
 }
@@ -46,7 +46,7 @@ func (m *limitModel) offerLoad(duration time.Duration, ratePerMs int, isStalled 
 func TestLimitKeepsTheGatewayBusyWithAShortBacklog(t *testing.T) {
 	for _, inServiceCount := range []int{100, 3000} {
 		for _, factor := range []int{2, 4} {
-			m := &limitModel{capacity: 10, inServiceCount: inServiceCount}
+			m := &limitModel{now: time.Now(), capacity: 10, inServiceCount: inServiceCount}
 			m.offerLoad(3*time.Second, factor*m.capacity, false)
 			for range 10 {
 				servedCount, _ := m.offerLoad(time.Second, factor*m.capacity, false)
@@ -60,7 +60,7 @@ func TestLimitKeepsTheGatewayBusyWithAShortBacklog(t *testing.T) {
 }
 
 func TestStallBelowCapacitySetsNoLimit(t *testing.T) {
-	m := &limitModel{capacity: 10, inServiceCount: 100}
+	m := &limitModel{now: time.Now(), capacity: 10, inServiceCount: 100}
 	m.offerLoad(time.Second, 7, false)
 	m.offerLoad(500*time.Millisecond, 7, true)
 	_, refusedCount := m.offerLoad(3*time.Second, 7, false)
@@ -68,8 +68,29 @@ func TestStallBelowCapacitySetsNoLimit(t *testing.T) {
 }
 
 func TestOneSlowLaneSetsNoLimit(t *testing.T) {
-	m := &limitModel{capacity: 1, inServiceCount: 100, undelayedCount: 2}
+	m := &limitModel{now: time.Now(), capacity: 1, inServiceCount: 100, undelayedCount: 2}
 	m.offerLoad(3*time.Second, 2, false)
 	require.Greater(t, m.getBacklogTime(), time.Second)
 	require.Zero(t, m.limit)
+}
+
+func TestQueueForTransferTurnsSetsALimitNearTheTurnCount(t *testing.T) {
+	const turnCount, arrivalsPerInterval = 32, 50
+	l, waiterCount := &limiter{startedAt: time.Now()}, 0
+	for _, successCount := range []int{16, 0, 32, 16} {
+		for range successCount {
+			l.recordSuccess(0, true)
+		}
+		waiterCount += arrivalsPerInterval - successCount
+		l.updateLimit(l.startedAt.Add(limitInterval), turnCount+waiterCount, waiterCount)
+	}
+	require.InDelta(t, 1.25*turnCount, l.limit, 2)
+
+	for range calmIntervalCount {
+		l.recordSuccess(0, false)
+		l.updateLimit(l.startedAt.Add(limitInterval), turnCount, 0)
+	}
+	require.Zero(t, l.limit)
+	l.recordSuccess(0, true)
+	require.True(t, l.updateLimit(l.startedAt.Add(limitInterval), turnCount+arrivalsPerInterval, arrivalsPerInterval))
 }

@@ -76,7 +76,7 @@ func (r *Request) open(s *session, frame stream.Frame, lease fairshare.Lease) {
 	content = append(append(content, frame.Header...), frame.Body...)
 	frame.Header, frame.Body = content[:headerSize:headerSize], content[headerSize:]
 	r.Frame, r.StartedAt, r.session, r.arrivalTime, r.lease = frame, s.input.readAt, s, s.input.getArrivalTime(), lease
-	r.isCrowding = s.credit+s.returnedCredit < requestCredit/4
+	r.isCrowding = s.server.requestMemory.GetUsed() > s.server.requestMemory.GetCapacity()/2
 }
 
 func (r *Request) getChunksLocked() *chunkState {
@@ -92,7 +92,7 @@ func (r *Request) getChunksLocked() *chunkState {
 // GetArrivalTime returns a time before the arrival of what has been read of the request.
 func (r *Request) GetArrivalTime() time.Time { return r.arrivalTime }
 
-// IsCrowding reports whether under a quarter of the stream's credit was left at the request's arrival.
+// IsCrowding reports whether over half of the streams' memory was in use at the request's arrival.
 func (r *Request) IsCrowding() bool { return r.isCrowding }
 
 // IsDisconnected reports whether the client has canceled the request or left. If not, doing so wakes waiter.
@@ -260,7 +260,7 @@ func (r *Request) closeAndUnlock() {
 		c.body.Reset()
 	}
 	if r.IsSuccessful {
-		s.limiter.recordSuccess(r.BacklogTime)
+		s.limiter.recordSuccess(r.BacklogTime, r.chunks != nil && r.chunks.turnTimer != nil && s.transferTurns.HasWaiters())
 	}
 	if r.IsSuccessful && r.StartedAt.After(s.succeededAt) {
 		s.succeededAt = r.StartedAt

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// requestCredit is the number of requests that one stream may have open. Our client gives one tenant half,
-	// which exceeds the 4,096 puts of a restore.
+	// requestCredit is the number of requests that one stream may have open, apart from overdue ones. Our client gives
+	// one tenant half, which exceeds the 4,096 puts of a restore.
 	requestCredit = 10_000
 
 	// All streams share these amounts of memory. A request that finds none is refused, and a body gets a narrow window.

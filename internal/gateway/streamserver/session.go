@@ -37,9 +37,11 @@ type session struct {
 	output   stream.SendQueue
 	// unsentLeases are those of the requests whose responses are in output.
 	unsentLeases []fairshare.Lease
-	// credit is the number of requests that the client may start. The next write adds returnedCredit.
-	credit, returnedCredit int
-	limiter                limiter
+	// credit is the number of requests that the client may start. The next write adds returnedCredit,
+	// which is negative while extraCredit is being withdrawn.
+	credit, returnedCredit, extraCredit int
+	isCreditCheckScheduled              bool
+	limiter                             limiter
 	// idleCount counts the requests between ReleaseMemory and RestoreMemory.
 	idleCount int
 	// Only the latest ping is answered, so that pings need no credit.
@@ -169,7 +171,7 @@ func (s *session) addControlFramesLocked() {
 		s.output.AddCredit(0, s.returnedCredit)
 		s.credit, s.returnedCredit = s.credit+s.returnedCredit, 0
 	}
-	if s.limiter.updateLimit(s.input.readAt, len(s.requests)-s.idleCount) {
+	if s.limiter.updateLimit(s.input.readAt, len(s.requests)-s.idleCount, s.transferTurns.CountAllWaiters()) {
 		s.output.AddLimit(s.limiter.limit + s.idleCount)
 	}
 	if s.hasPong {

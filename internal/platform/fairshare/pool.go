@@ -176,3 +176,16 @@ func (p *Pool) forgetIfIdle(owner *tenant) {
 
 // HasWaiters reports whether a request of Enqueue is waiting.
 func (p *Pool) HasWaiters() bool { return p.hasWaiters.Load() }
+
+// CountAllWaiters returns the sum of all tenants' queues.
+func (p *Pool) CountAllWaiters() (count int) {
+	if !p.HasWaiters() {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, owner := range p.waiting {
+		count += len(owner.waiters)
+	}
+	return count
+}
