@@ -86,6 +86,25 @@ Sweeps removed 1,400 to 2,700 keys per second, and the traces show the index's c
 At 5c027bbb, the scripts of a stalled group, a slow leader and a distant leader passed. The last one failed once, on cores that other work shared.
 **The cost at normal load was not measured by a comparison.** It is a clock reading per apply, and 7 readings of `/proc/stat` per second while a node flushes or compacts: 0.06% of a core (calculated).
 
+## What a restart costs
+
+A later trace of a rolling restart with 2 gateways, at 11,400 requests/s and 8 to 11% steal time, had no failure and 3,004 late requests of 2 million. All came from the first domain, where the servers fell 5,500 requests behind in 2 s.
+In those seconds a control node flushed and replayed, a storage node loaded its index, and one gateway took over the other's clients. The cores were 90% busy before.
+
+- **A wrong guess:** that a handover stalls writes, because some took 450 ms in the index around one. In 12 restarts of a leader at 2,000 requests/s, half of them with its storage node, the slowest put took 348 ms on crowded cores, and none was logged as slow. Elections took 20 to 70 ms in the trace.
+- **A returning domain,** traced without load, took 1.8 CPU-seconds on its control node in 3 s, which then removed all three of its replicas, and 0.5 on its storage node. Snapshots and scrubs then took 1.5 to 2 cores for 7 s.
+  So the first burst is not work that the domain takes back, and a slower return would not shorten it.
+
+`experiments/background-budget/low-priority-restart.patch`, against 8f5047d8, opens both stores at niceness 10, and lowers a control node before its last flush. A control and a storage node restarted 12 times at 70% load, with and without it in turn, and without steal time.
+
+| | the slowest get of each restart, ms |
+|---|---|
+| without | 234, 255, 633, 717; 2,765, 4,563 |
+| with | 131, 169, 174, 180, 1,018; 3,558 |
+
+The figures after the semicolons are the last three restarts, which failed 10,000 to 27,000 requests each, at a rate that the servers no longer sustained. The patch may help, but these runs do not show that it ends failures.
+It was not adopted, because it would also slow every start on a machine that other work keeps busy.
+
 ## Not built
 
 - **Fewer scrubs around a snapshot.** They take 8 CPU-seconds for 0.9 of snapshots. Letting spare followers skip theirs saves 2 or 3 of 9 scans, and complicates the rule that keeps a wrong store from spreading. At low priority they take about 0.1 cores.

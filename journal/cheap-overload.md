@@ -105,7 +105,7 @@ After that, goodput was about the saturation. Refusing old waiters for a turn wa
 
 **Passing over tenants with only late waiters lost** (`experiments/load-control/stale-tenants-last.patch`, which applies to the commit that added it). It was meant to end the slow recovery of 1 MiB puts over HTTP.
 In the model, over 90% in place of 34% of the new requests were in time. On real processes, recovery took over 7 s in all four phases, against 4 to over 7 without it.
-Goodput collapsed in two of those phases, to 0 and 26%, together with a saturated generator; without the patch it was 68 to 80%.
+In the first run, the survey's 29 GB of values filled the disk, so its second phase shows nothing. Goodput in the second run was 26 and 68%, with a saturated generator; without the patch it was 68 to 80%.
 
 ## What remains
 
