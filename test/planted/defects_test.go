@@ -30,7 +30,7 @@ var defects = []defect{
 	{
 		name: "edge process misses its own writes", scenario: "TestWorkersKeepTheirGuaranteesThroughEdgeProcesses",
 		expected:      []history.Promise{history.PromiseHostOrder},
-		substitutions: []substitution{{"edge/write.go", "defer c.server.invalidateKey(session.getCacheKey(key))", ""}},
+		substitutions: []substitution{{"edge/write.go", "defer c.server.invalidateKey(session.getCacheKey(written))", "_ = written"}},
 	},
 	{
 		name: "change cursor outlives a move", scenario: "TestRangeMovesFailNoRequest", expected: []history.Promise{history.PromiseFeeds},
