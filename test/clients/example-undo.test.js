@@ -11,7 +11,7 @@ async function takeTime(client) {
   return asOf;
 }
 
-const listContents = async (client, options) => (await Array.fromAsync(client.list(options))).map(({ version, ...content }) => content);
+const listContents = async (client, options) => (await Array.fromAsync(client.list(options))).map(({ version: _version, ...content }) => content);
 
 test("an edit and a delete of a page are undone", async () => {
   const { client } = await createTenantWithClient({ history: "24h" });
