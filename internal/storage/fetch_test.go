@@ -136,37 +136,40 @@ func TestRangesWithoutATreeAreCorrectOnEveryReadPath(t *testing.T) {
 	}
 }
 
-// The copy on the disk is corrupted, so only the cache can supply the body.
+// The copy on the disk is corrupted, so only the cache can supply the body. Each body has a node of its own: a corrupt
+// copy starts the compaction of its segment, which would drop the next one before its fetch.
 func TestCacheServesOnlyTheTenantThatFilledIt(t *testing.T) {
 	t.Parallel()
 	const tenantID, otherTenantID = 1, 2
 	f := startFakeControl(t)
-	started := f.startServingNodes(2)[0]
+	nodes := f.startServingNodes(3)
+	written, read, reported := newBody(1, 1000), newBody(2, wire.MaxCachedValueSize), newBody(3, 1000)
+	holders := map[body.StorageID]*runningNode{written.StorageID: nodes[0], read.StorageID: nodes[1], reported.StorageID: nodes[2]}
 	fetchBody := func(value segment.Body, tenantID uint64) []byte {
 		request := &wire.FetchBodiesRequest{StorageIds: value.StorageID[:], CacheTenantIds: []uint64{tenantID}}
-		_, data, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, started.getTarget(), request, nil)
+		_, data, err := wire.FetchBodies.Exchange(t.Context(), f.gateway, holders[value.StorageID].getTarget(), request, nil)
 		require.NoError(t, err)
 		return data
 	}
-	written, read, reported := newBody(1, 1000), newBody(2, wire.MaxCachedValueSize), newBody(3, 1000)
 	item := newItem(written, f.maps.Get().Epoch)
 	item.CacheTenantId = tenantID
-	_, _, err := wire.StoreBodies.Exchange(t.Context(), f.gateway, started.getTarget(), &wire.StoreBodiesRequest{Items: []*wire.StoreItem{item}}, [][]byte{written.Data})
+	_, _, err := wire.StoreBodies.Exchange(t.Context(), f.gateway, holders[written.StorageID].getTarget(), &wire.StoreBodiesRequest{Items: []*wire.StoreItem{item}}, [][]byte{written.Data})
 	require.NoError(t, err)
 	for _, value := range []segment.Body{read, reported} {
-		started.storeBody(value)
+		holders[value.StorageID].storeBody(value)
 		require.Equal(t, value.Data, fetchBody(value, tenantID))
 	}
 	for _, value := range []segment.Body{written, read} {
-		started.corruptCopy(value)
+		holders[value.StorageID].corruptCopy(value)
 		require.Equal(t, value.Data, fetchBody(value, tenantID))
 		require.Empty(t, fetchBody(value, otherTenantID))
 		require.Empty(t, fetchBody(value, tenantID), "the copy was dropped")
 	}
 
-	started.corruptCopy(reported)
+	holder := holders[reported.StorageID]
+	holder.corruptCopy(reported)
 	require.Equal(t, reported.Data, fetchBody(reported, tenantID))
-	_, err = wire.VerifyBody.Call(t.Context(), f.gateway, started.getTarget(), &wire.VerifyBodyRequest{StorageId: written.StorageID[:], WasCorrupt: true})
+	_, err = wire.VerifyBody.Call(t.Context(), f.gateway, holder.getTarget(), &wire.VerifyBodyRequest{StorageId: written.StorageID[:], WasCorrupt: true})
 	require.NoError(t, err)
 	require.Empty(t, fetchBody(reported, tenantID), "a report of corrupt bytes clears the cache")
 }
