@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -17,6 +18,10 @@ const (
 
 // SlowVoterProblemPrefix starts the problem of a control node that hands over its leadership because it is slow.
 const SlowVoterProblemPrefix = "it is slow, so it gives up leadership: "
+
+// NewLeaderProblem lasts from a new term of the root group, as after the replacement of a voter, until the storage nodes'
+// next heartbeats.
+const NewLeaderProblem = "the root group has a new leader, whose history the storage nodes are confirming"
 
 const maxListedNodeNames = 6
 
@@ -48,9 +53,12 @@ func (s *Status) ListReportedProblems() []string {
 	return append(critical, degraded...)
 }
 
-// classifyReportedProblems counts a slow voter as degraded, because it still votes and other nodes lead.
+// classifyReportedProblems counts a slow voter and a new leader as degraded, because requests are served and no operator must act.
 func (s *Status) classifyReportedProblems() (critical, degraded reasonList) {
-	critical = slices.Clone(s.Problems)
+	for _, problem := range s.Problems {
+		critical.addIf(problem != NewLeaderProblem, "%s", problem)
+		degraded.addIf(problem == NewLeaderProblem, "%s", problem)
+	}
 	for _, node := range s.Nodes {
 		for _, problem := range node.Problems {
 			isSlowVoter := strings.HasPrefix(problem, SlowVoterProblemPrefix)
@@ -87,8 +95,10 @@ func (r *reasonList) addNodes(nodes []Node, predicate string, matches func(Node)
 
 // IsNodeDown reports whether the node with name is suspect, dead or removed.
 func (s *Status) IsNodeDown(name string) bool {
-	return !slices.ContainsFunc(s.Nodes, func(node Node) bool { return node.Name == name && node.State != NodeSuspect && node.State != NodeDead })
+	return !slices.ContainsFunc(s.Nodes, func(node Node) bool { return node.Name == name && !node.isDown() })
 }
+
+func (n *Node) isDown() bool { return n.State == NodeSuspect || n.State == NodeDead }
 
 func (s *Status) listCriticalReasons() reasonList {
 	reasons, _ := s.classifyReportedProblems()
@@ -115,14 +125,33 @@ func (s *Status) listCriticalReasons() reasonList {
 	return reasons
 }
 
+// listLostDomains omits a domain with one node, whose own reason says the same.
+func (s *Status) listLostDomains() (reasons reasonList) {
+	nodesByDomain := map[string][]Node{}
+	for _, node := range s.Nodes {
+		nodesByDomain[node.Domain] = append(nodesByDomain[node.Domain], node)
+	}
+	for _, domain := range slices.Sorted(maps.Keys(nodesByDomain)) {
+		nodes, state := nodesByDomain[domain], "stopped in maintenance"
+		if slices.ContainsFunc(nodes, func(node Node) bool { return !node.IsInMaintenance }) {
+			state = "down"
+		}
+		isLost := len(nodes) > 1 && !slices.ContainsFunc(nodes, func(node Node) bool { return !node.isDown() })
+		reasons.addIf(isLost, "domain %s is %s: none of its %d nodes answers", domain, state, len(nodes))
+	}
+	return reasons
+}
+
 func (s *Status) listDegradedReasons() reasonList {
 	_, reasons := s.classifyReportedProblems()
+	reasons = append(reasons, s.listLostDomains()...)
 	for _, state := range []struct{ name, predicate string }{
 		{NodeDead, "dead"}, {NodeSuspect, "suspect (not answering)"}, {NodeRecovering, "recovering"}, {NodeDraining, "draining"},
 		{NodeUnknown, "in an unknown state"},
 	} {
 		reasons.addNodes(s.Nodes, state.predicate, func(node Node) bool { return node.State == state.name })
 	}
+	reasons.addNodes(s.Nodes, "stopped in maintenance, which starts no repair", func(node Node) bool { return node.IsInMaintenance && node.isDown() })
 	for _, group := range s.Groups {
 		reasons.addIf(group.IsCreating, "group %d is being created, and waits for all of its voters %v", group.ID, group.Voters)
 	}

@@ -10,7 +10,7 @@ import (
 func newHealthyStatus() *Status {
 	status := &Status{Groups: []Group{{ID: 2, Kind: GroupIndex, Leader: "c1"}}, PlacementGroups: PlacementGroups{Total: 16}}
 	for index := range 8 {
-		status.Nodes = append(status.Nodes, Node{Name: fmt.Sprint("s", index), State: NodeUp, IsInMaintenance: true})
+		status.Nodes = append(status.Nodes, Node{Name: fmt.Sprint("s", index), Domain: fmt.Sprint("d", index), State: NodeUp, IsInMaintenance: true})
 	}
 	return status
 }
@@ -32,6 +32,7 @@ func TestEachConditionHasALevelAndAReason(t *testing.T) {
 		{HealthCritical, "replace the disk", func(s *Status) { s.Nodes[1].IsDiskFailed = true }},
 		{HealthCritical, "node s1: damaged", func(s *Status) { s.Nodes[1].Problems = []string{"damaged"} }},
 		{HealthDegraded, "node s1: it is slow", func(s *Status) { s.Nodes[1].Problems = []string{SlowVoterProblemPrefix + "its disk"} }},
+		{HealthDegraded, "has a new leader", func(s *Status) { s.Problems = []string{NewLeaderProblem} }},
 		{HealthDegraded, "node s1 is in an unknown state", func(s *Status) { s.Nodes[1].State = NodeUnknown }},
 		{HealthDegraded, "no confirmed copy", func(s *Status) { s.PlacementGroups.Unconfirmed = 1 }},
 		{HealthDegraded, "are degraded", func(s *Status) { s.PlacementGroups.Degraded = 1 }},
@@ -49,4 +50,14 @@ func TestEachConditionHasALevelAndAReason(t *testing.T) {
 		require.Equal(t, expected.level, health.Level, expected.reason)
 		require.Contains(t, health.Reasons[0], expected.reason)
 	}
+}
+
+func TestLostDomainIsNamed(t *testing.T) {
+	status := newHealthyStatus()
+	status.Nodes[0].State, status.Nodes[1].Domain = NodeDead, "d0"
+	require.Equal(t, []string{"node s0 is dead", "node s0 is stopped in maintenance, which starts no repair"}, status.ListProblems())
+	status.Nodes[1].State = NodeSuspect
+	require.Equal(t, "domain d0 is stopped in maintenance: none of its 2 nodes answers", status.ListProblems()[0])
+	status.Nodes[1].IsInMaintenance = false
+	require.Equal(t, "domain d0 is down: none of its 2 nodes answers", status.ListProblems()[0])
 }

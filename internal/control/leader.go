@@ -35,6 +35,7 @@ type leader struct {
 	ended    <-chan struct{}
 	proposer *proposer
 
+	startedAt  time.Time
 	rateLimits ratelimit.Ledger
 }
 
@@ -57,7 +58,7 @@ func (n *controlNode) leadWhenElected(ctx context.Context) {
 
 func (n *controlNode) leadTerm(ctx context.Context, replica *rootReplica, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
-	l := &leader{node: n, replica: replica, term: term, ended: ctx.Done()}
+	l := &leader{node: n, replica: replica, term: term, ended: ctx.Done(), startedAt: time.Now()}
 	l.LeaderTerm = NewLeaderTerm(l.buildTermConfig())
 	l.proposer = &proposer{replica.Replica, l.GetClockMs, l.GetState, make(chan *proposal, maxQueuedProposals), ctx.Done(), rand.Uint64()}
 	var tasks sync.WaitGroup
@@ -123,6 +124,8 @@ func callScheduler[T any](l *leader, method func(*scheduler.Scheduler, *root.Sta
 func (l *leader) GetMembership() (nodeID uint32, voters []uint64) {
 	return l.node.Identity.NodeID, l.replica.Status().Membership.Voters
 }
+
+func (l *leader) GetTermAge() time.Duration { return time.Since(l.startedAt) }
 
 func (l *leader) BuildStatus() *adminapi.Status {
 	return callScheduler(l, (*scheduler.Scheduler).BuildStatus)

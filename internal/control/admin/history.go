@@ -19,6 +19,8 @@ const (
 	// registrationTimeout covers a heartbeat, and the leader's wait for the process at the recorded address.
 	registrationTimeout      = 4 * routing.HeartbeatInterval
 	registrationPollInterval = routing.HeartbeatInterval / 10
+	// newLeaderPeriod covers the heartbeats that confirm each new term, and a status request's wait for the index groups.
+	newLeaderPeriod = 5 * routing.HeartbeatInterval
 )
 
 const rollbackWarning = "The control layer continues from its current state. The puts, deletes, tenants and tokens that it lacks are lost: " +
@@ -52,11 +54,14 @@ func (c *call) listRollbacks(groups []api.Group) []string {
 }
 
 func (c *call) listHistoryProblems(groups []api.Group) []string {
-	problems := listIndexRollbacks(groups)
-	if current := c.state.Map; len(problems) == 0 && current.CheckHistory() == nil && current.AwaitsConfirmation() {
-		return append(problems, "too few storage nodes have confirmed the history of the root group's leader; start the storage nodes")
+	problems, current := listIndexRollbacks(groups), c.state.Map
+	switch {
+	case len(problems) > 0 || current.CheckHistory() != nil || !current.AwaitsConfirmation():
+		return problems
+	case c.leader != nil && !c.leader.MayBeRestored() && c.leader.GetTermAge() < newLeaderPeriod:
+		return []string{api.NewLeaderProblem}
 	}
-	return problems
+	return []string{"too few storage nodes have confirmed the history of the root group's leader; start the storage nodes"}
 }
 
 // acceptRollback changes nothing in a cluster without a rollback, so it can be repeated.

@@ -42,3 +42,28 @@ func TestAcceptanceOfARollbackWaitsForRunningStorageNodes(t *testing.T) {
 		})
 	}
 }
+
+// unconfirmedLeader has a history that storage nodes have yet to confirm.
+type unconfirmedLeader struct {
+	Leader
+	termAge       time.Duration
+	mayBeRestored bool
+}
+
+func (l *unconfirmedLeader) GetTermAge() time.Duration { return l.termAge }
+func (l *unconfirmedLeader) MayBeRestored() bool       { return l.mayBeRestored }
+
+func TestUnconfirmedHistoryIsNotCriticalForANewLeader(t *testing.T) {
+	state := newLocalCluster(t).state
+	state.Map.History, state.Map.PlacementGroups = &wire.History{}, []*wire.PlacementGroup{{}}
+	for leader, expectedLevel := range map[Leader]string{
+		&unconfirmedLeader{termAge: time.Second}:     api.HealthDegraded,
+		&unconfirmedLeader{termAge: newLeaderPeriod}: api.HealthCritical,
+		&unconfirmedLeader{mayBeRestored: true}:      api.HealthCritical,
+		nil:                                          api.HealthCritical,
+	} {
+		status := api.Status{Problems: (&call{state: state, leader: leader}).listHistoryProblems(nil)}
+		require.Len(t, status.Problems, 1)
+		require.Equal(t, expectedLevel, status.AssessHealth().Level, "leader=%+v", leader)
+	}
+}

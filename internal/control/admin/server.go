@@ -35,6 +35,8 @@ type Leader interface {
 	GetState() *root.State
 	// GetClockMs returns the root group's clock.
 	GetClockMs() int64
+	// GetTermAge returns how long this leader has led.
+	GetTermAge() time.Duration
 	// GetMembership returns the leader's node and the root group's current voters.
 	GetMembership() (nodeID uint32, voters []uint64)
 	Propose(ctx context.Context, command *root.Command) error

@@ -10,7 +10,7 @@ function loadPage() {
     append(...children) { this.children.push(...children); },
   });
   const elements = {};
-  const context = createContext({ document: { createElement, body: createElement(), getElementById: (id) => (elements[id] ??= createElement()) }, setInterval() {} });
+  const context = createContext({ document: { createElement, body: createElement(), getElementById: (id) => (elements[id] ??= createElement()) }, location: { host: "g.test:7400" }, setInterval() {} });
   runInContext(readFileSync(new URL("static/page.js", import.meta.url), "utf8"), context);
   runInContext("session = { nodes: [] }", context);
   return (code) => runInContext(code, context);
@@ -41,4 +41,17 @@ test("a removed node has no details", () => {
   const evaluate = loadPage();
   evaluate("selectedNodeName = 'g'; session.nodes = [{ name: 'g', state: 'up' }]; renderSelectedNode(); session.nodes = []; renderSelectedNode()");
   assert.equal(evaluate("getElement('node-detail').textContent"), "g is no longer in the cluster.");
+});
+
+test("a stopped node shows its maintenance", () => {
+  const states = loadPage()("[true, false].flatMap((is_in_maintenance) => ['suspect', 'dead'].map((state) => getNodeState({ state, is_in_maintenance })))");
+  assert.deepEqual([...states], ["stopped in maintenance", "stopped in maintenance", "suspect", "dead"]);
+});
+
+test("an error names the gateway", () => {
+  const evaluate = loadPage();
+  const renderMessage = () => evaluate("renderUnknownHealth('cause'); getElement('error').textContent");
+  assert.match(renderMessage(), /from the gateway at g.test:7400: cause/);
+  evaluate("session.nodes = [{ name: 'other', role: 'gateway', address: 'h.test:7400' }, { name: 'g', role: 'gateway', address: 'g.test:7400' }]");
+  assert.match(renderMessage(), /from g \(g.test:7400\): cause/);
 });

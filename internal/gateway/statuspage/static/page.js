@@ -9,7 +9,8 @@ const MISSING_KEYS_PAUSE_FACTOR = 10;
 const UNKNOWN = "unknown";
 const ROLES = ["storage", "control", "gateway"];
 const HEALTH_STYLES = { healthy: ["good", "Healthy"], degraded: ["warning", "Degraded"], critical: ["critical", "Critical"] };
-const STATE_SYMBOLS = { up: "", recovering: "R", draining: "D", maintenance: "M", unknown: "?", suspect: "S", "disk failed": "!", dead: "×" };
+const STATE_SYMBOLS = { up: "", recovering: "R", draining: "D", maintenance: "M", "stopped in maintenance": "M", unknown: "?", suspect: "S", "disk failed": "!", dead: "×" };
+const MAINTENANCE_STATES = { up: "maintenance", suspect: "stopped in maintenance", dead: "stopped in maintenance" };
 
 const getElement = (id) => document.getElementById(id);
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
@@ -61,13 +62,13 @@ function renderTable(id, headings, rows, ...footnotes) {
 
 function getNodeState(node) {
   if (node.is_disk_failed && node.state !== "dead") return "disk failed";
-  return node.is_in_maintenance && node.state === "up" ? "maintenance" : node.state;
+  return (node.is_in_maintenance && MAINTENANCE_STATES[node.state]) || node.state;
 }
 
 function describeNode(node) {
   const facts = [node.role, node.domain, node.address, getNodeState(node), `release ${node.release || UNKNOWN}`];
   if (node.is_full) facts.push("full");
-  if (node.is_in_maintenance && getNodeState(node) !== "maintenance") facts.push("in maintenance");
+  if (node.is_in_maintenance && !getNodeState(node).endsWith("maintenance")) facts.push("in maintenance");
   if (node.role === "storage" && node.is_reporting) facts.push(`${formatCount(node.body_count)} bodies`, `${formatBytes(node.body_bytes)} stored`, `${formatBytes(node.free_bytes)} free`);
   if (node.role === "control") facts.push(`${node.replica_count} replicas`);
   return `${node.name}: ${facts.join(", ")}`;
@@ -215,15 +216,21 @@ function renderError(message) {
   getElement("dashboard").classList.toggle("outdated", Boolean(message));
 }
 
+/** The page asks only the address that served it, which may be a load balancer's. */
+function describeGateway() {
+  const gateway = session.nodes.find(({ role, address }) => role === "gateway" && address === location.host);
+  return gateway ? `${gateway.name} (${location.host})` : `the gateway at ${location.host}`;
+}
+
 function renderUnknownHealth(cause) {
   session.receivedAt = null;
   renderHealth("critical", "Unknown");
-  renderError(`The status cannot be read: ${cause}`);
+  renderError(`The status cannot be read from ${describeGateway()}: ${cause}`);
 }
 
 function checkStatusAge() {
   if (session?.level === "critical") return; // Its requests wait for silent nodes. If one fails or times out, the health becomes unknown.
-  if (session?.receivedAt && Math.abs(Date.now() - session.receivedAt) > MAX_STATUS_AGE_MS) renderUnknownHealth("the gateway has not answered yet");
+  if (session?.receivedAt && Math.abs(Date.now() - session.receivedAt) > MAX_STATUS_AGE_MS) renderUnknownHealth("it has not answered yet");
 }
 
 function showDashboard(isVisible) {
@@ -253,7 +260,7 @@ async function pollStatus(current) {
     } catch (error) {
       if (session !== current) return;
       if (error.status === 401 || error.status === 403) return signOut(`The token was refused: ${error.message}`);
-      renderUnknownHealth(error.message);
+      renderUnknownHealth(error.status ? error.message : `it does not answer (${error.message}). Other gateways serve this page too.`);
     }
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
