@@ -16,6 +16,7 @@ func TestAdministrationOnRealCluster(t *testing.T) {
 	cluster := sh.startCluster(adminTestPort)
 	sh.run("put", "a b+c", "value")
 	checkTenantCommands(t, sh)
+	checkPurgeCommand(t, sh)
 	checkSettingsCommands(t, sh)
 	checkTopologyCommands(t, sh)
 	description := describeCluster(t, cluster)

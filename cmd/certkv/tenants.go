@@ -26,6 +26,7 @@ func newTenantsCommand() *cobra.Command {
 		newAdminCommand("restore NAME|ID", "Undo a deletion during the retention period", expectArguments(1, 1), func(call *adminCall) error {
 			return show(call, display.AddTenant)(call.client.RestoreTenant(call.ctx, call.arguments[0]))
 		}),
+		newTenantPurgeCommand(),
 		newTenantTokenCommand(),
 	)
 }

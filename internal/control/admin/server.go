@@ -99,6 +99,7 @@ func NewServer(router *routing.Router, nodeCredentials *credentials.Node, gatewa
 		"/ranges/move":                {http.MethodPost: moveRange},
 		"/tenants":                    {http.MethodGet: listTenants, http.MethodPost: createTenant},
 		"/tenants/{name}":             {http.MethodGet: getTenant, http.MethodPatch: updateTenant, http.MethodDelete: deleteTenant},
+		"/tenants/{id}/purge":         {http.MethodGet: getPurge, http.MethodPost: withoutFields(startPurge)},
 		"/tenants/{name}/restore":     {http.MethodPost: withoutFields(restoreTenant)},
 		"/tenants/{name}/tokens":      {http.MethodPost: createToken},
 		"/tenants/{name}/tokens/{id}": {http.MethodDelete: revokeToken},

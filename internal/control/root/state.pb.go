@@ -2740,7 +2740,9 @@ type SetTenantState struct {
 	TenantId uint64                 `protobuf:"fixed64,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	State    wire.TenantState       `protobuf:"varint,2,opt,name=state,proto3,enum=certkv.TenantState" json:"state,omitempty"`
 	// For TENANT_STATE_PURGED: the index groups that have committed the tombstone.
-	GroupIds      []uint32 `protobuf:"varint,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	GroupIds []uint32 `protobuf:"varint,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// For TENANT_STATE_PURGING: an operator has requested it, so the retention period does not apply. From feature level 3 on.
+	EndsRetention bool `protobuf:"varint,4,opt,name=ends_retention,json=endsRetention,proto3" json:"ends_retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2794,6 +2796,13 @@ func (x *SetTenantState) GetGroupIds() []uint32 {
 		return x.GroupIds
 	}
 	return nil
+}
+
+func (x *SetTenantState) GetEndsRetention() bool {
+	if x != nil {
+		return x.EndsRetention
+	}
+	return false
 }
 
 // A tenant_id of 0 selects the admin tokens.
@@ -3331,11 +3340,12 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\x0eSetTokenSecret\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1f\n" +
 	"\vis_rotation\x18\x02 \x01(\bR\n" +
-	"isRotation\"u\n" +
+	"isRotation\"\x9c\x01\n" +
 	"\x0eSetTenantState\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12)\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x13.certkv.TenantStateR\x05state\x12\x1b\n" +
-	"\tgroup_ids\x18\x03 \x03(\rR\bgroupIds\"L\n" +
+	"\tgroup_ids\x18\x03 \x03(\rR\bgroupIds\x12%\n" +
+	"\x0eends_retention\x18\x04 \x01(\bR\rendsRetention\"L\n" +
 	"\bAddToken\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12#\n" +
 	"\x05token\x18\x02 \x01(\v2\r.certkv.TokenR\x05token\"E\n" +

@@ -201,7 +201,8 @@ func (t *transaction) checkTenantTransition(tenant *wire.Tenant, command *SetTen
 		}
 		return nil
 	case from == wire.TenantState_TENANT_STATE_DELETED && to == wire.TenantState_TENANT_STATE_PURGING:
-		if remaining := t.GetRetentionRemainingMs(tenant, t.Header.ClockMs); remaining > 0 {
+		isRequested := command.EndsRetention && t.HasFeatureLevel(release.FeatureLevel3)
+		if remaining := t.GetRetentionRemainingMs(tenant, t.Header.ClockMs); remaining > 0 && !isRequested {
 			return Refuse(ReasonConflict, "tenant %q is retained for another %d ms", tenant.Name, remaining)
 		}
 		return nil

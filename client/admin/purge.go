@@ -1,0 +1,71 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/corvane/certkv/client"
+)
+
+// Purge answers POST and GET /tenants/{id}/purge.
+type Purge struct {
+	TenantID string `json:"tenant_id"`
+	// AreKeysRemoved is set once no index group has a key or history of the tenant. The next reconciliation collects its bodies.
+	AreKeysRemoved     bool `json:"are_keys_removed"`
+	IsCollectionPaused bool `json:"is_collection_paused"`
+}
+
+func buildPurgePath(tenantID string) string { return "/tenants/" + url.PathEscape(tenantID) + "/purge" }
+
+// PurgeTenant irreversibly starts the purge of the deleted tenant with tenantID, which is Tenant.ID. It can be repeated.
+// It returns client.ErrConflict for an active tenant, and while collection is paused.
+func (c *Client) PurgeTenant(ctx context.Context, tenantID string) (*Purge, error) {
+	return post[Purge](ctx, c, buildPurgePath(tenantID), nil)
+}
+
+// GetPurge returns the progress of a purge that has started.
+func (c *Client) GetPurge(ctx context.Context, tenantID string) (*Purge, error) {
+	return get[Purge](ctx, c, buildPurgePath(tenantID))
+}
+
+// WaitUntilPurged returns once a started purge has removed the tenant's keys, and a reconciliation has collected its bodies.
+// It returns client.ErrConflict if collection is paused, and client.ErrUnavailable if a storage node that is down keeps bodies.
+func (c *Client) WaitUntilPurged(ctx context.Context, tenantID string) error {
+	for {
+		areKeysRemoved, err := c.checkPurge(ctx, tenantID)
+		if err != nil {
+			return err
+		}
+		if areKeysRemoved {
+			break
+		}
+		select {
+		case <-time.After(statusPollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	result, err := c.Reconcile(ctx)
+	if err != nil {
+		return err
+	}
+	if len(result.SkippedNodes) > 0 {
+		return fmt.Errorf("%w: the keys of tenant %s are removed, but the storage nodes %v are down and keep its bodies; repeat this when they run",
+			client.ErrUnavailable, tenantID, result.SkippedNodes)
+	}
+	_, err = c.checkPurge(ctx, tenantID) // A reconciliation also completes while collection is paused.
+	return err
+}
+
+func (c *Client) checkPurge(ctx context.Context, tenantID string) (areKeysRemoved bool, err error) {
+	purge, err := c.GetPurge(ctx, tenantID)
+	if err != nil {
+		return false, err
+	}
+	if purge.IsCollectionPaused {
+		return false, fmt.Errorf("%w: collection is paused, so the purge of tenant %s waits", client.ErrConflict, tenantID)
+	}
+	return purge.AreKeysRemoved, nil
+}
