@@ -2,7 +2,10 @@ openapi: 3.0.3
 info:
   title: certkv
   version: "1"
-  description: The native tenant API and the admin API of a certkv gateway. docs/api.md explains their guarantees.
+  description: >-
+    The native tenant API and the admin API of a certkv gateway. docs/api.md explains their guarantees.
+    Every request may send X-Request-Id (1 to 128 ASCII letters, digits and ._:;=+/@|-) and a W3C traceparent.
+    The response repeats them, unless they are invalid.
 servers:
   - url: http://127.0.0.1:7400
     description: The first gateway of a local cluster.

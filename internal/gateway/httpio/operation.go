@@ -41,7 +41,8 @@ func RecordOutcome(exchange *httpserver.Exchange, operation *gateway.Operation, 
 		exchange.ShouldReconnect = code == "unavailable" || code == "body_unavailable"
 	}
 	outcome.ReceivedBytes, outcome.SentBytes = exchange.GetBodySizes()
-	operation.RecordOutcome(outcome, exchange.RequestID[:], failure)
+	requestID, traceParent := exchange.GetTrace()
+	operation.RecordOutcome(outcome, requestID, traceParent, failure)
 }
 
 // ReadBody returns a small request body.

@@ -56,6 +56,7 @@ type Exchange struct {
 	frameID                         uint16
 	holder                          Holder
 	suspendedFields                 []byte
+	trace                           *callerTrace // nil unless the request has sent an identifier
 
 	server       *Server
 	continuation Continuation
@@ -70,8 +71,8 @@ type Exchange struct {
 type messages struct {
 	RequestHeader
 	response
-	RequestID [16]byte
 
+	generatedID  [16]byte
 	headerBuffer []byte
 	dateField    []byte
 	dateSecond   int64
@@ -219,7 +220,7 @@ func (e *Exchange) getInlineBody() []byte {
 }
 
 func (e *Exchange) finish() {
-	e.ShouldReconnect = false
+	e.ShouldReconnect, e.trace = false, nil
 	if e.releaseMessages(); e.isHolding {
 		e.isHolding = false
 		e.holder.Close()

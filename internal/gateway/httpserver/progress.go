@@ -15,7 +15,7 @@ func (e *Exchange) RunWithProgress(work func()) {
 		defer close(finished)
 		work()
 	}()
-	header := string(appendField([]byte(progress.WrapperHeader), "X-Request-Id", e.RequestID[:])) + "\r\n"
+	header := string(e.appendTraceFields([]byte(progress.WrapperHeader))) + "\r\n"
 	for output, ticks := header, time.Tick(progress.Interval); ; output = progress.Filler {
 		select {
 		case <-finished:

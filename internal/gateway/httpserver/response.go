@@ -112,7 +112,7 @@ func appendUntrustedField(destination []byte, name, value string) []byte {
 func (m *messages) assignRequestID() {
 	var id [8]byte
 	binary.LittleEndian.PutUint64(id[:], rand.Uint64())
-	hex.Encode(m.RequestID[:], id[:])
+	hex.Encode(m.generatedID[:], id[:])
 }
 
 // encodeResponseHeader includes the fields of every response, which keep stored content from running in a browser.
@@ -139,7 +139,7 @@ func (e *Exchange) appendResponseHeader(header []byte) []byte {
 		size := cmp.Or(m.getBodySize(), m.omittedSize)
 		header = append(strconv.AppendInt(append(header, "Content-Length: "...), int64(size), 10), lineEnd...)
 	}
-	header = appendField(append(header, m.fieldText...), "X-Request-Id", m.RequestID[:])
+	header = e.appendTraceFields(append(header, m.fieldText...))
 	header = append(header, "X-Certkv: 1\r\nX-Content-Type-Options: nosniff\r\n"...)
 	header = appendField(header, "Content-Security-Policy", cmp.Or(m.SecurityPolicy, "sandbox"))
 	if e.batch == nil && e.streamed == nil {

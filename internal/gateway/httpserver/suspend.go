@@ -20,6 +20,7 @@ func (e *Exchange) IsSuspended() bool { return e.continuation != nil }
 // callHandler reports false if the exchange was suspended. Another task may then own it already.
 func (e *Exchange) callHandler(headerErr error) (hasResponse bool) {
 	if headerErr == nil {
+		e.readTrace()
 		e.server.handler.ServeRequest(e)
 	} else {
 		e.server.handler.ServeError(e, headerErr)

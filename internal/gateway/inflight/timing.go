@@ -71,7 +71,7 @@ type Outcome struct {
 }
 
 // RecordOutcome counts a tenant request whose response is about to start, and logs it if it was slow or failed.
-func (r *Request) RecordOutcome(outcome Outcome, requestID []byte, failure error) {
+func (r *Request) RecordOutcome(outcome Outcome, requestID, traceParent []byte, failure error) {
 	a, elapsed := r.admitter, time.Since(r.StartedAt)
 	r.callerDeadline = time.Time{} // It must not truncate the response.
 	r.recordService(outcome, elapsed)
@@ -84,7 +84,13 @@ func (r *Request) RecordOutcome(outcome Outcome, requestID []byte, failure error
 	isSlow := elapsed-r.timing.stages[StageReceive] >= MinSlowTime
 	if (isSlow || outcome.Status >= http.StatusInternalServerError) && a.LogLimit.Allow() {
 		r.Task.Detach() // The log may block.
-		a.Logger.Warn("slow or failed request", "request_id", string(requestID), "tenant", r.Tenant.Name,
-			"kind", kindNames[outcome.Kind], "status", outcome.Status, "timing_ms", r.FormatTiming(), "error", failure)
+		attributes := []any{
+			"request_id", string(requestID), "tenant", r.Tenant.Name, "kind", kindNames[outcome.Kind], "status", outcome.Status,
+			"timing_ms", r.FormatTiming(), "error", failure,
+		}
+		if traceParent != nil {
+			attributes = append(attributes, "traceparent", string(traceParent))
+		}
+		a.Logger.Warn("slow or failed request", attributes...)
 	}
 }
