@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/corvane/certkv/internal/control"
 	"github.com/corvane/certkv/internal/gateway"
 	"github.com/corvane/certkv/internal/gateway/httpapi"
+	"github.com/corvane/certkv/internal/gateway/httpserver"
 	"github.com/corvane/certkv/internal/platform/logwriter"
 	"github.com/corvane/certkv/internal/platform/tuning"
 	"github.com/corvane/certkv/internal/storage"
@@ -78,6 +80,13 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "PEM certificate chain with which to serve HTTPS; reloaded when it changes")
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "PEM private key of --tls-certificate")
 	flags.DurationVar(&options.ShutdownDelay, "shutdown-delay", 0, "how long to keep serving after SIGTERM while /readyz fails, so that a load balancer notices")
+	flags.DurationVar(&options.IdleTimeout, "idle-timeout", httpserver.DefaultIdleTimeout, "how long a connection stays open between requests, from 5s to 24h; announced in Keep-Alive")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if options.IdleTimeout < 5*time.Second || options.IdleTimeout > 24*time.Hour { // The example nginx.conf reuses a connection for 3 s.
+			return fmt.Errorf("--idle-timeout is %s; expected 5s to 24h", options.IdleTimeout)
+		}
+		return nil
+	}
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command
 }

@@ -100,7 +100,7 @@ func TestStreamedRequestsGetTheResponsesOfHTTP(t *testing.T) {
 		method, target, content, headers := request[0], request[1], request[2], request[3:]
 		actual := sender.send(token, method, target, content, headers...)
 		expected := requireStatus(t, actual.status, newRequest(t, token, method, target, content, headers...))
-		for _, name := range []string{"Date", "X-Request-Id", "Cache-Control", "Content-Security-Policy", "X-Content-Type-Options"} {
+		for _, name := range []string{"Date", "Keep-Alive", "X-Request-Id", "Cache-Control", "Content-Security-Policy", "X-Content-Type-Options"} {
 			expected.header.Del(name)
 			actual.header.Del(name)
 		}

@@ -26,6 +26,8 @@ type Options struct {
 	TLSKeyFile         string
 	// ShutdownDelay is how long the gateway keeps serving, with a failing readiness check, after it is told to stop.
 	ShutdownDelay time.Duration
+	// IdleTimeout is how long a connection stays open between requests.
+	IdleTimeout time.Duration
 }
 
 type server struct {
@@ -56,8 +58,8 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 		return err
 	}
 	core.FollowCoreUsage()
-	s := &server{gateway: core}
-	httpServer := httpserver.Start(base.Loop, listener, tlsConfig, s, config.Logger)
+	s, idleTimeout := &server{gateway: core}, cmp.Or(options.IdleTimeout, httpserver.DefaultIdleTimeout)
+	httpServer := httpserver.Start(base.Loop, listener, tlsConfig, s, config.Logger, idleTimeout)
 	config.Logger.Info("gateway is listening", "address", listener.Addr().String())
 	<-ctx.Done()
 	s.isStopping.Store(true)
@@ -68,7 +70,7 @@ func Run(ctx context.Context, config node.Config, options Options) error {
 			return nil, err
 		}
 		config.Logger.Warn("slow requests delay the stop, so the gateway is listening again; a second signal ends it at once")
-		return httpserver.Start(base.Loop, reopened, tlsConfig, s, config.Logger), nil
+		return httpserver.Start(base.Loop, reopened, tlsConfig, s, config.Logger, idleTimeout), nil
 	})
 	core.FlushRequestCounts(context.WithoutCancel(ctx))
 	if err == nil {

@@ -29,7 +29,7 @@ func startServer(t *testing.T) (s *server, address string) {
 	listener, err := socket.Listen("127.0.0.1:0", httpserver.StallTimeout)
 	require.NoError(t, err)
 	s = &server{gateway: gatewaytest.Start(t)}
-	httpServer := httpserver.Start(s.gateway.Loop, listener, nil, s, s.gateway.Logger)
+	httpServer := httpserver.Start(s.gateway.Loop, listener, nil, s, s.gateway.Logger, httpserver.DefaultIdleTimeout)
 	t.Cleanup(func() { assert.NoError(t, httpServer.Shutdown(context.Background())) })
 	return s, listener.Addr().String()
 }

@@ -33,7 +33,7 @@ func TestGatewayServesWhileASlowRequestDelaysItsStop(t *testing.T) {
 			return nil, err
 		}
 		addresses <- listener.Addr().String()
-		return httpserver.Start(s.gateway.Loop, listener, nil, handler, s.gateway.Logger), nil
+		return httpserver.Start(s.gateway.Loop, listener, nil, handler, s.gateway.Logger, httpserver.DefaultIdleTimeout), nil
 	}
 	const requestLine = "GET /healthz"
 	handler := blockingHandler{s, make(chan struct{}), make(chan struct{})}

@@ -26,7 +26,7 @@ func startHandler(t *testing.T, handler handlerFunc) *testServer {
 	listener, err := socket.Listen("127.0.0.1:0", time.Hour)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	return &testServer{t: t, Server: Start(eventlooptest.StartLoop(t), listener, nil, handler, slog.New(slog.DiscardHandler))}
+	return &testServer{t: t, Server: Start(eventlooptest.StartLoop(t), listener, nil, handler, slog.New(slog.DiscardHandler), DefaultIdleTimeout)}
 }
 
 // It counts the pipelined requests that pass the other connection's, which does not depend on the machine's load.

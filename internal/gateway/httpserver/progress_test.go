@@ -33,7 +33,7 @@ func TestProgressPrecedesTheResponseOfLongWork(t *testing.T) {
 	require.NoError(t, err)
 	workCtx, finishWork := context.WithCancel(t.Context())
 	defer finishWork()
-	s := &testServer{t: t, Server: Start(eventlooptest.StartLoop(t), listener, nil, longWorkHandler{ctx: workCtx}, slog.New(slog.DiscardHandler))}
+	s := &testServer{t: t, Server: Start(eventlooptest.StartLoop(t), listener, nil, longWorkHandler{ctx: workCtx}, slog.New(slog.DiscardHandler), DefaultIdleTimeout)}
 	t.Cleanup(func() { assert.NoError(t, s.Shutdown(context.Background())) })
 	client := s.connect()
 	client.send(client.formatGet("key"))

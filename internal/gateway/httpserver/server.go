@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -22,10 +23,11 @@ const (
 	MaxHeaderBytes = 16 << 10
 	// StallTimeout is the time after which a listener closes a connection whose peer accepts no bytes.
 	StallTimeout = 15 * time.Second
+	// DefaultIdleTimeout is how long a connection stays open between requests.
+	DefaultIdleTimeout = 2 * time.Minute
 
 	maxConnections    = 16384
 	headerTimeout     = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
 	idleCheckInterval = 2 * time.Second
 	evictionInterval  = 10 * time.Millisecond
 	acceptRetryDelay  = 100 * time.Millisecond
@@ -49,6 +51,9 @@ type Server struct {
 	isSecure bool
 	stopped  chan struct{} // no more connections are accepted
 
+	idleTimeout    time.Duration
+	keepAliveValue []byte
+
 	waits      *waitTable
 	isDraining atomic.Bool
 	// drainedCount counts the responses that closed their connection because of isDraining.
@@ -56,8 +61,9 @@ type Server struct {
 }
 
 // Start serves a listener of socket.Listen until Shutdown. It serves HTTPS unless tlsConfig is nil.
-func Start(loop *eventloop.Loop, listener net.Listener, tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
+func Start(loop *eventloop.Loop, listener net.Listener, tlsConfig *tls.Config, handler Handler, logger *slog.Logger, idleTimeout time.Duration) *Server {
 	s := &Server{loop: loop, handler: handler, listener: listener, logger: logger, isSecure: tlsConfig != nil, stopped: make(chan struct{}), waits: newWaitTable()}
+	s.idleTimeout, s.keepAliveValue = idleTimeout, fmt.Appendf(nil, "timeout=%d", idleTimeout/time.Second)
 	go socket.GrowDescriptorTable(maxConnections)
 	s.streams = streamserver.New(loop, s.takeStreamedRequest)
 	s.poller = socket.NewPoller(loop, tlsConfig, s.serveConnection)
@@ -141,7 +147,7 @@ func (s *Server) finishRequest(exchange *Exchange, headerErr error) (hasNextRequ
 }
 
 func leaveConnection(exchange *Exchange, isReusable bool) {
-	connection := exchange.input.connection
+	connection, idleTimeout := exchange.input.connection, exchange.server.idleTimeout
 	if exchange.recycle(); isReusable {
 		connection.Release(time.Now().Add(idleTimeout))
 	} else {
@@ -160,7 +166,7 @@ func (s *Server) sendResponse(exchange *Exchange, headerErr error) (isReusable b
 	}
 	if !isReusable {
 		exchange.SetField("Connection", "close")
-	} else if !exchange.isHTTP11 {
+	} else if exchange.AddField("Keep-Alive", s.keepAliveValue); !exchange.isHTTP11 {
 		exchange.SetField("Connection", "keep-alive")
 	}
 	var err error

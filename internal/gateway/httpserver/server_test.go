@@ -70,7 +70,7 @@ func newTestServerWithTLS(t *testing.T, tlsConfig *tls.Config) *testServer {
 	listener, err := socket.Listen("127.0.0.1:0", time.Hour)
 	require.NoError(t, err)
 	s := &testServer{t: t}
-	s.Server = Start(loop, listener, tlsConfig, s, slog.New(slog.DiscardHandler))
+	s.Server = Start(loop, listener, tlsConfig, s, slog.New(slog.DiscardHandler), DefaultIdleTimeout)
 	s.shutDown = sync.OnceValue(func() error { return s.Shutdown(context.Background()) })
 	t.Cleanup(func() { assert.NoError(t, s.shutDown()) })
 	return s

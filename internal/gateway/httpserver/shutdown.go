@@ -30,7 +30,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	acceptCtx, cancelAccept := context.WithTimeout(ctx, acceptTimeout)
 	defer cancelAccept()
 	err := socket.StopListening(acceptCtx, s.listener)
-	for <-s.stopped; s.poller.Count() > 0; s.poller.CloseIdle(time.Now().Add(idleTimeout + headerTimeout)) {
+	for <-s.stopped; s.poller.Count() > 0; s.poller.CloseIdle(time.Now().Add(s.idleTimeout + headerTimeout)) {
 		if !pace.Sleep(ctx, drainPollInterval) {
 			return errors.Join(err, ctx.Err())
 		}
