@@ -487,6 +487,8 @@ paths:
       operationId: getUsage
       summary: Get the tenant's usage and limits
       tags: [tenant]
+      parameters:
+        - {name: requests, in: query, schema: {type: boolean}, description: "Adds the billed requests since the tenant's creation, which need the root group."}
       responses:
         "200":
           description: A limit of 0 means unlimited.
@@ -1143,7 +1145,7 @@ components:
   securitySchemes:
     tenantToken: {type: http, scheme: bearer}
     scopedTokenInQuery: {type: apiKey, in: query, name: access_token, description: Only for a token from POST /v1/tokens.}
-    adminToken: {type: http, scheme: bearer, description: "For metrics, the status and the scrape targets, a monitoring token is enough."}
+    adminToken: {type: http, scheme: bearer, description: "For metrics, the status, usage and the scrape targets, a monitoring token is enough."}
 
   parameters:
     TenantID:
@@ -1394,6 +1396,7 @@ components:
         quota_bytes: {type: integer, format: int64}
         requests_per_second: {type: integer, format: int64}
         history_bytes: {type: integer, format: int64, description: "The keys, values and metadata in the history, if there are any."}
+        requests: {$ref: "#/components/schemas/RequestCounts"}
     VersionPage:
       type: object
       required: [versions, complete_since, cursor]

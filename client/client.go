@@ -100,6 +100,17 @@ type Usage struct {
 	HistoryBytes      uint64 `json:"history_bytes"`
 	QuotaBytes        uint64 `json:"quota_bytes"`
 	RequestsPerSecond uint32 `json:"requests_per_second"`
+	// Requests has the billed totals since the tenant's creation. Only GetUsageWithRequests sets it.
+	Requests *RequestCounts `json:"requests,omitempty"`
+}
+
+// RequestCounts counts a tenant's requests, and the bytes of their bodies and of their responses' bodies.
+type RequestCounts struct {
+	ReadCount     uint64 `json:"read_count"`
+	WriteCount    uint64 `json:"write_count"`
+	ListCount     uint64 `json:"list_count"`
+	ReceivedBytes uint64 `json:"received_bytes"`
+	SentBytes     uint64 `json:"sent_bytes"`
 }
 
 // Client acts for the tenant of one token. It is safe for concurrent use and keeps connections open, so share one.
@@ -129,6 +140,11 @@ func (c *Client) Close() { c.transport.Close() }
 // GetUsage returns the tenant's usage and limits.
 func (c *Client) GetUsage(ctx context.Context) (*Usage, error) {
 	return getJSON[Usage](ctx, c, "/v1/usage")
+}
+
+// GetUsageWithRequests is GetUsage with Usage.Requests. It also needs the root group.
+func (c *Client) GetUsageWithRequests(ctx context.Context) (*Usage, error) {
+	return getJSON[Usage](ctx, c, "/v1/usage?requests=true")
 }
 
 func (c *Client) send(ctx context.Context, request *transport.Request) error {

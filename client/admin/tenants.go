@@ -94,7 +94,7 @@ func (c *Client) CreateAdminToken(ctx context.Context) (*Token, error) {
 	return c.CreateClusterToken(ctx, CreateTokenRequest{})
 }
 
-// CreateMonitoringToken adds a token that permits only metrics and the status.
+// CreateMonitoringToken adds a token that permits only metrics, the status and usage.
 func (c *Client) CreateMonitoringToken(ctx context.Context) (*Token, error) {
 	return c.CreateClusterToken(ctx, CreateTokenRequest{ReadOnly: true})
 }

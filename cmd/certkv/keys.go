@@ -161,9 +161,15 @@ func newListCommand() *cobra.Command {
 }
 
 func newUsageCommand() *cobra.Command {
-	return newTenantCommand("usage", "Show the tenant's usage and limits", cobra.NoArgs, func(call *tenantCall) error {
+	var includesRequests bool
+	command := newTenantCommand("usage", "Show the tenant's usage and limits", cobra.NoArgs, func(call *tenantCall) error {
+		if includesRequests {
+			return show(call, display.AddUsage)(call.client.GetUsageWithRequests(call.ctx))
+		}
 		return show(call, display.AddUsage)(call.client.GetUsage(call.ctx))
 	})
+	command.Flags().BoolVar(&includesRequests, "requests", false, "also show the billed requests and bytes since the tenant's creation")
+	return command
 }
 
 func newImportCommand() *cobra.Command {

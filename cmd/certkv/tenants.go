@@ -110,7 +110,7 @@ func newAdminTokenCommand() *cobra.Command {
 		return show(call, display.AddCreatedToken)(call.client.CreateClusterToken(call.ctx, request))
 	})
 	create.Flags().StringVar(&request.Name, "name", "", tokenNameUsage)
-	create.Flags().BoolVar(&request.ReadOnly, "monitoring", false, "permit only metrics and the status; the token is listed as read-only")
+	create.Flags().BoolVar(&request.ReadOnly, "monitoring", false, "permit only metrics, the status and usage; the token is listed as read-only")
 	create.Flags().BoolVar(&request.Edge, "edge", false, "permit every tenant's routes, with that tenant's limits and bill, and no admin route")
 	create.MarkFlagsMutuallyExclusive("monitoring", "edge")
 	return newParentCommand("admin-token", "Manage admin tokens; to rotate, create a new one and revoke the old", create,

@@ -239,6 +239,7 @@ func (n *controlNode) registerMethods(server *rpc.Server) {
 	wire.Register.Handle(server, n.registerNode)
 	wire.Heartbeat.Handle(server, n.receiveHeartbeat)
 	wire.ReportRequests.Handle(server, n.receiveRequestReport)
+	wire.GetRequestTotals.Handle(server, n.getRequestTotals)
 	wire.ShareRateLimits.Handle(server, n.shareRateLimits)
 	wire.CallAdmin.Handle(server, n.callAdmin)
 	wire.RecordLoss.Handle(server, n.recordLoss)

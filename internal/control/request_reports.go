@@ -59,6 +59,18 @@ func (n *controlNode) receiveRequestReport(ctx context.Context, call *rpc.Incomi
 	}
 }
 
+// getRequestTotals waits for a barrier, because a deposed leader would report less than an earlier reading.
+func (n *controlNode) getRequestTotals(ctx context.Context, _ *rpc.Incoming, query *wire.RequestTotalsQuery) (*wire.RequestCounts, error) {
+	current, err := n.getLeader()
+	if err == nil {
+		_, err = n.waitForRootBarrier(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return metering.EncodeRows(metering.Row{TenantID: query.TenantId, Counts: current.GetState().Requests.Get(query.TenantId)}), nil
+}
+
 // commitRequestReports answers every report that it receives.
 func (n *controlNode) commitRequestReports(ctx context.Context) {
 	var planner layout.Planner

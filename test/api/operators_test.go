@@ -16,20 +16,21 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/client/admin"
 	"github.com/corvane/certkv/internal/cli/localcluster"
 	"github.com/corvane/certkv/internal/cluster/credentials"
 )
 
-func TestMonitoringTokenOpensOnlyMetricsAndStatus(t *testing.T) {
+func TestMonitoringTokenOpensOnlyMetricsStatusAndUsage(t *testing.T) {
 	created := decodeJSON[admin.Token](t, callAdmin(t, 201, "POST", "/tokens", `{"read_only": true}`))
 	const namespaces = "/client/v4/accounts/any/storage/kv/namespaces"
 	name := createNamespace(t).Name
 	for expected, requests := range map[int][]string{
-		200: {"GET /metrics", "GET /metrics?node=storage-0", "GET /v1/admin/status", "GET /v1/admin/scrape-targets"},
+		200: {"GET /metrics", "GET /metrics?node=storage-0", "GET /v1/admin/status", "GET /v1/admin/scrape-targets", "GET /v1/admin/usage?limit=1"},
 		403: {
 			"GET /debug/pprof/heap", "GET /v1/admin/tokens", "POST /v1/admin/tokens", "GET /v1/admin/missing", "GET /v1/admin/catalog",
-			"GET /v1/admin/usage", "GET /v1/admin/locate?key=k&tenant=" + name, "GET /v1/admin/status/../tokens",
+			"GET /v1/admin/tenants", "GET /v1/admin/usage/../tokens", "GET /v1/admin/locate?key=k&tenant=" + name, "GET /v1/admin/status/../tokens",
 			"GET /v1/keys/k", "PUT /v1/keys/k", "GET /v1/keys", "GET /v1/usage",
 			"GET " + namespaces, "POST " + namespaces, "GET " + namespaces + "/" + name + "/values/k", "DELETE " + namespaces + "/" + name,
 		},
@@ -122,6 +123,8 @@ func TestUsageIsExactAcrossRestartsOfTheGateway(t *testing.T) {
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		assert.Equal(collect, expected, fetchTenantUsage(t, n.Name).Requests)
 	}, waitTimeout, pollInterval)
+	own := decodeJSON[client.Usage](t, requireStatus(t, 200, newRequest(t, n.Token, "GET", "/v1/usage?requests=true", "")))
+	require.Equal(t, &expected, own.Requests)
 	require.Equal(t, &admin.Usage{KeyCount: 2, ValueBytes: 3_000_010}, fetchTenantUsage(t, n.Name).Storage)
 	status := decodeJSON[admin.Status](t, callAdmin(t, 200, "GET", "/status", ""))
 	require.NotEmpty(t, status.BusiestTenants)

@@ -7,7 +7,7 @@ import { Resumption } from "./resume.js";
 import { revertPrefix } from "./revert.js";
 import type { ListedJson } from "./revert.js";
 import { isAbsence, Transport } from "./transport.js";
-import type { AtomicWrite, CacheOptions, ChangeOptions, ChangePage, ClientOptions, Counter, Entry, GetOptions, Head, IncrementOptions, KeyVersion, ListOptions, ListPage, ListedKey, PastOptions, PutOptions, PutResult, RenewOptions, RepetitionOptions, RequestOptions, RevertOptions, RevertResult, Scope, ScopedToken, Usage, Value, WriteOptions, WriteResult } from "./types.js";
+import type { AtomicWrite, CacheOptions, ChangeOptions, ChangePage, ClientOptions, Counter, Entry, GetOptions, Head, IncrementOptions, KeyVersion, ListOptions, ListPage, ListedKey, PastOptions, PutOptions, PutResult, RenewOptions, RepetitionOptions, RequestCounts, RequestOptions, RevertOptions, RevertResult, Scope, ScopedToken, Usage, Value, WriteOptions, WriteResult } from "./types.js";
 
 const MAX_METADATA_BYTES = 1024;
 const MAX_ATOMIC_VALUE_BYTES = 1 << 20;
@@ -295,6 +295,15 @@ export class Client {
       return { token: created.token, expiresAt: new Date(created.expires_at * 1000) };
     };
     return this.#transport.sendCall({ method: "POST", target: "/v1/tokens", headers: buildWriteHeaders({}), body, signal: options.signal, readResponse });
+  }
+
+  /** Returns the tenant's billed requests and bytes since its creation. */
+  async getRequestCounts(options: RequestOptions = {}): Promise<RequestCounts> {
+    const readResponse = async (response: Response) => {
+      const { requests } = (await response.json()) as { requests: Record<"read_count" | "write_count" | "list_count" | "received_bytes" | "sent_bytes", number> };
+      return { readCount: requests.read_count, writeCount: requests.write_count, listCount: requests.list_count, receivedBytes: requests.received_bytes, sentBytes: requests.sent_bytes };
+    };
+    return this.#transport.sendCall({ method: "GET", target: "/v1/usage?requests=true", signal: options.signal, readResponse });
   }
 
   /** Returns what the tenant stores, and its limits. */

@@ -192,6 +192,14 @@ export interface Usage {
   requestsPerSecond: number;
 }
 
+export interface RequestCounts {
+  readCount: number;
+  writeCount: number;
+  listCount: number;
+  receivedBytes: number;
+  sentBytes: number;
+}
+
 export interface ChangeOptions extends RequestOptions {
   prefix?: string;
   /** From a page with the same prefix. Without it, the page has only the current cursor. */

@@ -113,6 +113,13 @@ func AddUsage(table *Table, usage *client.Usage) {
 	}
 	table.AddRow("quota", formatQuota(usage.QuotaBytes))
 	table.AddRow("rate limit", formatRateLimit(usage.RequestsPerSecond))
+	if requests := usage.Requests; requests != nil {
+		table.AddRow("reads", requests.ReadCount)
+		table.AddRow("writes", requests.WriteCount)
+		table.AddRow("lists", requests.ListCount)
+		table.AddRow("received", humanize.IBytes(requests.ReceivedBytes))
+		table.AddRow("sent", humanize.IBytes(requests.SentBytes))
+	}
 }
 
 // AddScopedToken shows a new scoped token.

@@ -57,5 +57,5 @@ type Grant struct {
 // IsAdmin reports whether the token is an admin token.
 func (g Grant) IsAdmin() bool { return g.Tenant.ID == 0 && !g.IsReadOnly && !g.IsEdge }
 
-// IsMonitoring reports whether the token permits only metrics and the status. It is stored as a read-only admin token.
+// IsMonitoring reports whether the token permits only metrics, the status and usage. It is stored as a read-only admin token.
 func (g Grant) IsMonitoring() bool { return g.Tenant.ID == 0 && g.IsReadOnly }

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -227,6 +226,51 @@ func (x *RequestReport) GetFileStartNs() int64 {
 	return 0
 }
 
+// From feature level 3 on. The answer has one row.
+type RequestTotalsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TenantId      uint64                 `protobuf:"fixed64,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestTotalsQuery) Reset() {
+	*x = RequestTotalsQuery{}
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestTotalsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestTotalsQuery) ProtoMessage() {}
+
+func (x *RequestTotalsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestTotalsQuery.ProtoReflect.Descriptor instead.
+func (*RequestTotalsQuery) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RequestTotalsQuery) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
 // Orders the processes of one boot of a machine.
 type ProcessStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -238,7 +282,7 @@ type ProcessStart struct {
 
 func (x *ProcessStart) Reset() {
 	*x = ProcessStart{}
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +294,7 @@ func (x *ProcessStart) String() string {
 func (*ProcessStart) ProtoMessage() {}
 
 func (x *ProcessStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +307,7 @@ func (x *ProcessStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStart.ProtoReflect.Descriptor instead.
 func (*ProcessStart) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProcessStart) GetBootIdHash() uint64 {
@@ -291,7 +335,7 @@ type CellRange struct {
 
 func (x *CellRange) Reset() {
 	*x = CellRange{}
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +347,7 @@ func (x *CellRange) String() string {
 func (*CellRange) ProtoMessage() {}
 
 func (x *CellRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +360,7 @@ func (x *CellRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRange.ProtoReflect.Descriptor instead.
 func (*CellRange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CellRange) GetStart() uint32 {
@@ -345,7 +389,7 @@ type AffinityLayout struct {
 
 func (x *AffinityLayout) Reset() {
 	*x = AffinityLayout{}
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +401,7 @@ func (x *AffinityLayout) String() string {
 func (*AffinityLayout) ProtoMessage() {}
 
 func (x *AffinityLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +414,7 @@ func (x *AffinityLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffinityLayout.ProtoReflect.Descriptor instead.
 func (*AffinityLayout) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AffinityLayout) GetCells() map[uint32]*CellRange {
@@ -400,7 +444,7 @@ type RateUsage struct {
 
 func (x *RateUsage) Reset() {
 	*x = RateUsage{}
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +456,7 @@ func (x *RateUsage) String() string {
 func (*RateUsage) ProtoMessage() {}
 
 func (x *RateUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +469,7 @@ func (x *RateUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateUsage.ProtoReflect.Descriptor instead.
 func (*RateUsage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RateUsage) GetTenantId() uint64 {
@@ -466,7 +510,7 @@ type RateReport struct {
 
 func (x *RateReport) Reset() {
 	*x = RateReport{}
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +522,7 @@ func (x *RateReport) String() string {
 func (*RateReport) ProtoMessage() {}
 
 func (x *RateReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +535,7 @@ func (x *RateReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateReport.ProtoReflect.Descriptor instead.
 func (*RateReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RateReport) GetUsages() []*RateUsage {
@@ -513,7 +557,7 @@ type RateShare struct {
 
 func (x *RateShare) Reset() {
 	*x = RateShare{}
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +569,7 @@ func (x *RateShare) String() string {
 func (*RateShare) ProtoMessage() {}
 
 func (x *RateShare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +582,7 @@ func (x *RateShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateShare.ProtoReflect.Descriptor instead.
 func (*RateShare) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RateShare) GetBalance() float64 {
@@ -565,7 +609,7 @@ type RateShares struct {
 
 func (x *RateShares) Reset() {
 	*x = RateShares{}
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +621,7 @@ func (x *RateShares) String() string {
 func (*RateShares) ProtoMessage() {}
 
 func (x *RateShares) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_metering_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_metering_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +634,7 @@ func (x *RateShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateShares.ProtoReflect.Descriptor instead.
 func (*RateShares) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_wire_metering_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RateShares) GetShares() []*RateShare {
@@ -625,7 +669,9 @@ const file_internal_cluster_wire_metering_proto_rawDesc = "" +
 	"\x14previous_incarnation\x18l \x01(\x06R\x13previousIncarnation\x12+\n" +
 	"\x11previous_sequence\x18o \x01(\x04R\x10previousSequence\x12:\n" +
 	"\rprocess_start\x18\x8b\x01 \x01(\v2\x14.certkv.ProcessStartR\fprocessStart\x12#\n" +
-	"\rfile_start_ns\x18\x8c\x01 \x01(\x03R\vfileStartNs\"S\n" +
+	"\rfile_start_ns\x18\x8c\x01 \x01(\x03R\vfileStartNs\"1\n" +
+	"\x12RequestTotalsQuery\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\"S\n" +
 	"\fProcessStart\x12 \n" +
 	"\fboot_id_hash\x18\x01 \x01(\x06R\n" +
 	"bootIdHash\x12!\n" +
@@ -670,28 +716,29 @@ func file_internal_cluster_wire_metering_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_metering_proto_rawDescData
 }
 
-var file_internal_cluster_wire_metering_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_wire_metering_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_wire_metering_proto_goTypes = []any{
-	(*RequestCounts)(nil),  // 0: certkv.RequestCounts
-	(*RequestReport)(nil),  // 1: certkv.RequestReport
-	(*ProcessStart)(nil),   // 2: certkv.ProcessStart
-	(*CellRange)(nil),      // 3: certkv.CellRange
-	(*AffinityLayout)(nil), // 4: certkv.AffinityLayout
-	(*RateUsage)(nil),      // 5: certkv.RateUsage
-	(*RateReport)(nil),     // 6: certkv.RateReport
-	(*RateShare)(nil),      // 7: certkv.RateShare
-	(*RateShares)(nil),     // 8: certkv.RateShares
-	nil,                    // 9: certkv.AffinityLayout.CellsEntry
-	nil,                    // 10: certkv.AffinityLayout.TenantWidthsEntry
+	(*RequestCounts)(nil),      // 0: certkv.RequestCounts
+	(*RequestReport)(nil),      // 1: certkv.RequestReport
+	(*RequestTotalsQuery)(nil), // 2: certkv.RequestTotalsQuery
+	(*ProcessStart)(nil),       // 3: certkv.ProcessStart
+	(*CellRange)(nil),          // 4: certkv.CellRange
+	(*AffinityLayout)(nil),     // 5: certkv.AffinityLayout
+	(*RateUsage)(nil),          // 6: certkv.RateUsage
+	(*RateReport)(nil),         // 7: certkv.RateReport
+	(*RateShare)(nil),          // 8: certkv.RateShare
+	(*RateShares)(nil),         // 9: certkv.RateShares
+	nil,                        // 10: certkv.AffinityLayout.CellsEntry
+	nil,                        // 11: certkv.AffinityLayout.TenantWidthsEntry
 }
 var file_internal_cluster_wire_metering_proto_depIdxs = []int32{
 	0,  // 0: certkv.RequestReport.counts:type_name -> certkv.RequestCounts
-	2,  // 1: certkv.RequestReport.process_start:type_name -> certkv.ProcessStart
-	9,  // 2: certkv.AffinityLayout.cells:type_name -> certkv.AffinityLayout.CellsEntry
-	10, // 3: certkv.AffinityLayout.tenant_widths:type_name -> certkv.AffinityLayout.TenantWidthsEntry
-	5,  // 4: certkv.RateReport.usages:type_name -> certkv.RateUsage
-	7,  // 5: certkv.RateShares.shares:type_name -> certkv.RateShare
-	3,  // 6: certkv.AffinityLayout.CellsEntry.value:type_name -> certkv.CellRange
+	3,  // 1: certkv.RequestReport.process_start:type_name -> certkv.ProcessStart
+	10, // 2: certkv.AffinityLayout.cells:type_name -> certkv.AffinityLayout.CellsEntry
+	11, // 3: certkv.AffinityLayout.tenant_widths:type_name -> certkv.AffinityLayout.TenantWidthsEntry
+	6,  // 4: certkv.RateReport.usages:type_name -> certkv.RateUsage
+	8,  // 5: certkv.RateShares.shares:type_name -> certkv.RateShare
+	4,  // 6: certkv.AffinityLayout.CellsEntry.value:type_name -> certkv.CellRange
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -710,7 +757,7 @@ func file_internal_cluster_wire_metering_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_metering_proto_rawDesc), len(file_internal_cluster_wire_metering_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

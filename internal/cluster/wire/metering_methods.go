@@ -7,3 +7,6 @@ var ReportRequests = rpc.NewMethod[RequestReport, AffinityLayout](84, "ReportReq
 
 // ShareRateLimits is served by the root leader.
 var ShareRateLimits = rpc.NewMethod[RateReport, RateShares](85, "ShareRateLimits", rpc.LaneBulk, rpc.FromGateway)
+
+// GetRequestTotals is served by the root leader.
+var GetRequestTotals = rpc.NewMethod[RequestTotalsQuery, RequestCounts](86, "GetRequestTotals", rpc.LaneBulk, rpc.FromGateway)

@@ -25,6 +25,7 @@ import (
 const (
 	pathPrefix      = "/v1/admin"
 	statusPath      = "/status"
+	usagePath       = "/usage"
 	declareLostPath = "/groups/declare-lost"
 	seedSize        = 32
 )
@@ -103,7 +104,7 @@ func NewServer(router *routing.Router, nodeCredentials *credentials.Node, gatewa
 		"/tenants/{name}/restore":     {http.MethodPost: withoutFields(restoreTenant)},
 		"/tenants/{name}/tokens":      {http.MethodPost: createToken},
 		"/tenants/{name}/tokens/{id}": {http.MethodDelete: revokeToken},
-		"/usage":                      {http.MethodGet: listUsage},
+		usagePath:                     {http.MethodGet: listUsage},
 		"/tokens":                     {http.MethodGet: listAdminTokens, http.MethodPost: createToken},
 		"/token-secret/rotate":        {http.MethodPost: withoutFields(rotateTokenSecret)},
 		"/tokens/{id}":                {http.MethodDelete: revokeToken},
@@ -136,7 +137,8 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	if !isKnown {
 		return encodeFailure(&httpError{http.StatusUnauthorized, "invalid_token", "the token is not an admin token of this cluster"})
 	}
-	isPermitted := grant.IsAdmin() || grant.IsMonitoring() && request.Target == pathPrefix+statusPath
+	path, _, _ := strings.Cut(request.Target, "?")
+	isPermitted := grant.IsAdmin() || grant.IsMonitoring() && (path == pathPrefix+statusPath || path == pathPrefix+usagePath)
 	if !isPermitted {
 		return encodeFailure(&httpError{http.StatusForbidden, "forbidden", "the token is a tenant, edge or monitoring token; this route needs an admin token"})
 	}

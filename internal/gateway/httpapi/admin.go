@@ -26,7 +26,7 @@ const (
 	maxDelegatedBodyBytes = 16 << 10
 )
 
-var monitoringPaths = []string{"/metrics", "/v1/admin/status", scrapeTargetsPath}
+var monitoringPaths = []string{"/metrics", "/v1/admin/status", "/v1/admin/usage", scrapeTargetsPath}
 
 // checkDelegatedDeclaration accepts the authority's signature in place of a confirmed token. The replica that checks the
 // token has not rejoined, and may lack its revocation.

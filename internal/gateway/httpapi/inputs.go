@@ -37,6 +37,7 @@ var (
 	// A token is not stored, so a repetition has no effect.
 	tokensRoute = httpio.Route{{Method: http.MethodPost, Headers: retryHeaders, HasBody: true}}.AcceptScopedTokens()
 	atomicRoute = httpio.Route{{Method: http.MethodPost, Headers: retryHeaders, HasBody: true}}.AcceptScopedTokens()
+	usageRoute  = httpio.Route{{Method: http.MethodGet, Parameters: []string{"requests"}, Choices: map[string][]string{"requests": httpio.Booleans}}}
 	// plainGetRoute is the route of a read that takes no input.
 	plainGetRoute = httpio.Route{{Method: http.MethodGet}}
 	locateRoute   = httpio.Route{{
@@ -78,7 +79,7 @@ func getTenantRoute(path []byte) httpio.Route {
 	case versionsPath:
 		return versionsRoute
 	case usagePath:
-		return plainGetRoute
+		return usageRoute
 	case keyQueryPath:
 		return keyQueryRoute
 	}

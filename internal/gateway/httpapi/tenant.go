@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/encoding/atomicjson"
 	"github.com/corvane/certkv/internal/encoding/attribute"
@@ -110,7 +111,7 @@ func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant cluste
 	case versionsPath:
 		return serveVersions(exchange, operation, query)
 	case usagePath:
-		return serveUsage(exchange, operation, grant.Tenant)
+		return serveUsage(exchange, operation, grant.Tenant, query)
 	}
 	switch {
 	case exchange.IsPut():
@@ -148,19 +149,26 @@ func parseKey(path []byte, query url.Values) ([]byte, error) {
 	return httpio.DecodeKey(path[len(keyPathPrefix):])
 }
 
-func serveUsage(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account) error {
+func serveUsage(exchange *httpserver.Exchange, operation *gateway.Operation, tenant clustermap.Account, query url.Values) error {
 	usage, err := operation.Reader.GetUsage()
 	if err != nil {
 		return err
 	}
-	if err := operation.CheckRevocation(httpio.GetBearerToken(exchange)); err != nil {
-		return err
-	}
-	content := map[string]uint64{
-		"key_count": usage.KeyCount, "value_bytes": usage.ValueBytes, "quota_bytes": tenant.QuotaBytes, "requests_per_second": uint64(tenant.RequestsPerSecond),
+	content := map[string]any{
+		"key_count": usage.KeyCount, "value_bytes": usage.ValueBytes, "quota_bytes": tenant.QuotaBytes, "requests_per_second": tenant.RequestsPerSecond,
 	}
 	if usage.HistoryBytes > 0 {
 		content["history_bytes"] = usage.HistoryBytes
+	}
+	if query.Get("requests") == "true" { // Only these need the root group.
+		totals, err := operation.Reader.GetRequestTotals()
+		if err != nil {
+			return err
+		}
+		content["requests"] = client.RequestCounts(totals)
+	}
+	if err := operation.CheckRevocation(httpio.GetBearerToken(exchange)); err != nil {
+		return err
 	}
 	return httpio.WriteJSON(exchange, http.StatusOK, content)
 }

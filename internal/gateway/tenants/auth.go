@@ -78,7 +78,7 @@ func (d *Directory) AuthenticateOperator(task *eventloop.Task, token []byte, now
 // CheckAdmin refuses every other kind of token.
 func CheckAdmin(grant clustermap.Grant) error {
 	if grant.IsMonitoring() {
-		return apierror.Errorf(apierror.KindForbidden, "token_monitoring_only", "token %s permits only metrics and the status", grant.TokenID)
+		return apierror.Errorf(apierror.KindForbidden, "token_monitoring_only", "token %s permits only metrics, the status and usage", grant.TokenID)
 	}
 	if grant.IsEdge {
 		return apierror.Errorf(apierror.KindForbidden, "admin_token_required",
