@@ -162,7 +162,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"comparison of exported heads", "control/index", "TestFollowerRefusesOnlyTheExportOfADamagedLeader",
-		substitution{"control/index/state/verify_export.go", "!bytes.Equal(head, heads[index])", "false"},
+		substitution{"control/index/state/verify_export.go", "!bytes.Equal(head, heads[index])", "!bytes.Equal(head, head)"},
 	},
 	{
 		"checksum of a command", "control/index", "TestNoReplicaAppliesACommandThatWasDamagedInTheLeader",
