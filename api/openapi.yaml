@@ -786,6 +786,36 @@ paths:
               schema: {$ref: "#/components/schemas/Tenant"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/admin/tenants/{id}/purge:
+    parameters:
+      - {name: id, in: path, required: true, description: The tenant's id., schema: {type: string, pattern: "^[0-9a-fA-F]{16}$"}}
+    post:
+      operationId: purgeTenant
+      summary: Purge a deleted tenant now
+      description: It is irreversible, and can be repeated. It gets 409 for an active tenant, while collection is paused, and below feature level 3.
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "202":
+          description: The purge has started.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Purge"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getPurge
+      summary: Get the progress of a tenant's purge
+      description: It gets 409 before the purge has started.
+      tags: [admin]
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The progress.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Purge"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/admin/tenants/{name}/tokens:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -1713,6 +1743,13 @@ components:
       properties:
         targets: {type: array, items: {type: string}}
         labels: {type: object, additionalProperties: {type: string}}
+    Purge:
+      type: object
+      required: [tenant_id, are_keys_removed, is_collection_paused]
+      properties:
+        tenant_id: {type: string}
+        are_keys_removed: {type: boolean, description: No index group has a key or history of the tenant. The next reconciliation collects its bodies.}
+        is_collection_paused: {type: boolean}
     ReconcileResult:
       type: object
       required: [epoch_floor, missing_body_count, skipped_nodes]

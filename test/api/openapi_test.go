@@ -163,6 +163,11 @@ func (c *specificationChecker) checkTenants() {
 	c.checkAdmin(200, "DELETE", "/tenants/openapi", "")
 	c.checkAdmin(200, "GET", "/tenants", "")
 	c.checkAdmin(200, "POST", "/tenants/openapi/restore", "")
+	c.checkAdmin(201, "POST", "/tenants", `{"name": "openapi-purged"}`)
+	purgePath := "/tenants/" + decodeJSON[admin.Tenant](c.t, c.checkAdmin(200, "DELETE", "/tenants/openapi-purged", "")).ID + "/purge"
+	c.checkAdmin(409, "GET", purgePath, "")
+	c.checkAdmin(202, "POST", purgePath, "")
+	c.checkAdmin(200, "GET", purgePath, "")
 	c.checkAdmin(200, "GET", "/tokens", "")
 	for path, content := range map[string]string{"/tokens": "{}", "/tenants/openapi/tokens": `{"read_only": true}`} {
 		token := decodeJSON[admin.Token](c.t, c.checkAdmin(201, "POST", path, content))
