@@ -163,6 +163,7 @@ Each file records one design decision: the problem, every option with its number
 - [transfer-checkpoint](transfer-checkpoint.md): continuing a transfer without repeating a put
 - [backup](backup.md): backup and restore
 - [local-cluster](local-cluster.md): the local cluster launcher
+- [operator-interfaces](operator-interfaces.md): the audit log, tenant pages, request ids, `Keep-Alive` and a tenant's own request counts
 
 ## The Go runtime
 
