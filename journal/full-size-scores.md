@@ -40,8 +40,17 @@ Pebble counts a block with over 100 tombstones as dense, and an overwrite delete
 | and 12 sublevels in place of 6 (kept) | 48 | 12- 6,191 (8.6, 67) | 88 | 15+ 7,950; 19- 7,189 (32, 70); 23- 7,401 (47, 97) |
 
 More sublevels also postpone work, which flatters a short slot. The preload spans many compactions, and its 15% is the better evidence for that change. The p99 of lists did not rise in `small`.
-The price is that tombstones stay until an ordinary compaction, and that a read searches more tables. Neither a mass deletion nor an index larger than memory was timed again.
+The price is that tombstones stay until an ordinary compaction, and that a read searches more tables. An index larger than memory was not timed again.
 A higher threshold of density was rejected on paper: a hot key's flush consists almost wholly of tombstones.
+
+**A mass deletion.** `delete-keys.py` deletes 1 million keys in bulk and waits 20 s. One run of each variant, side by side on a very busy machine:
+
+| | deletion, s | control CPU s | tables of 5 replicas, MiB: before, after | first list, ms | second |
+|---|--:|--:|---|--:|--:|
+| with those compactions | 63 | 123 | 490, 46 | 39 | 9 |
+| without (kept) | 56 | 77 | 494, 429 | 189 | 7 |
+
+So an idle group keeps the space of deleted keys until later writes fill level 0. Compacting once the key count has fallen far below the number of records would free it; that was not built.
 
 ## bb661504 against 33871786
 
@@ -72,6 +81,8 @@ A higher threshold of density was rejected on paper: a hot key's flush consists 
 At equal rates, that is 1.2 to 1.6 times the operations per CPU-second, most of it from the control nodes. The scores follow the host's steal time, and are no result.
 
 ## What is left
+
+[get-stages](get-stages.md) has since dealt with the rate of `writes`, the preload and the memory.
 
 - In three runs of `small` beside other clusters, puts over streams had a p99 near 85 ms in the first one or two slots. In the one run alone, no write of those slots took over 44 ms.
   The shared disk is the likely cause, but a cluster under HTTP passed at the same time.
