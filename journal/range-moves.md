@@ -86,3 +86,21 @@ The repair's rule that the higher move number is the later claim still holds: ea
 
 **A cost that the rate exposed.** With six tenants moving continually among 8 groups, half of the reconciliation passes ended unfinished, and backed off. A range that moves between a pass's two lists can be listed twice by one node, which voids the pass.
 The second list is now repeated without that replica. Unfinished passes fell from 176 of 352 to 32 of 368, and the longest `certkv reconcile` from 13 to 5 s (one run each, side by side).
+
+### Measurements
+
+6 control nodes, 3 storage nodes and a gateway on 8 cores, with 3 voters per group and no requests. Each move has 500,000 keys. One run each; the old code was not run.
+
+| moves at once | seconds, with the purge | keys per second | bound by |
+|--:|--:|--:|---|
+| 1 | 19 | 26,000 | the serial steps: the copy takes 9 s, and the purge 11 |
+| 2 | 23 | 44,000 | |
+| 4 | 37 | 55,000 | the budget: 5.6 cores were busy, about 100 µs per key on its 6 replicas together |
+
+Writes were frozen for 14 to 39 ms. **The target of 100,000 is missed on one machine.** Four pairs of groups with cores of their own would reach it (extrapolated).
+`move_never_catches_up` changed its routes after 5.9 and 7.0 s, at 27,000 and 26,000 writes/s on those cores.
+
+**Wrong guess:** that faster moves make an import spread. `certkv import` appended 25,000 keys a second to one of three groups, and after 90 s the others had 17,000 of 2.3 million keys.
+That load exceeds the threshold, so each plan moved the 4,000 keys of the last samples, and then paused for 15 s, before any move by size. Moves by size now continue during that pause. Only a test of the planner has checked this.
+
+An import at that rate probably still outruns its moves. The useless moves by load remain, and each move copies all stored results of its tenant: those three took 4, 9 and 15 s, as the results grew.

@@ -68,3 +68,5 @@ A scan costs several microseconds per key, half of it in the audit, which comput
 - **A gate's scrub without the audit** would take about half as long. Such a digest must confirm no copy, so it needs a kind of entry and a rule of its own.
 - **Resuming within a file**, and reusing the tables of the receiver's own old store.
 - **A faster confirmation.** The scrub after a snapshot still runs at the budget's share. Until it ends, the receiver counts toward no deletion.
+
+**The target of 3 minutes for 133 million keys is missed.** Linearly, 30 s become 6.6 minutes (extrapolated). That includes the floor's rise 13 times, and two scans that shared 8 cores with the load, so it is probably high. The transfer alone would take about 2 minutes.

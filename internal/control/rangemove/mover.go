@@ -68,8 +68,9 @@ type Options struct {
 
 // Mover plans and drives moves.
 type Mover struct {
-	options  Options
-	requests chan moveRequest
+	options         Options
+	requests        chan moveRequest
+	loadCooldownEnd time.Time // owned by Run
 }
 
 type moveRequest struct {
@@ -84,7 +85,7 @@ func New(options Options) *Mover {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Clock = cmp.Or[pace.Runtime](options.Clock, pace.SystemRuntime{})
 	options.Policy = options.Policy.withDefaults()
-	return &Mover{options, make(chan moveRequest)}
+	return &Mover{options: options, requests: make(chan moveRequest)}
 }
 
 // Run resumes an unfinished move, and then makes requested and planned moves until ctx ends. The caller

@@ -18,7 +18,8 @@ const (
 	minLoadImbalance = 0.3
 	// A move that sheds a smaller share of the source's load is not worth two more routes.
 	minMovedLoadShare = 0.03
-	// Measured rates lag, so planning pauses for this many intervals after a move by load.
+	// Measured rates lag, so only sizes count for this many intervals after a move by load. The next moves by size
+	// must not wait, because no move sheds the load of an import, which only appends.
 	loadCooldownIntervals = 3
 )
 
@@ -98,12 +99,20 @@ func (m *Mover) rebalance(ctx context.Context) (time.Duration, error) {
 	if span, groupID := m.planGathering(); span != nil {
 		return 0, m.MoveSpan(ctx, span, groupID)
 	}
-	if goals, isByLoad, err := m.planRound(ctx, groups); err != nil {
+	if m.options.Clock.Now().Before(m.loadCooldownEnd) {
+		for index := range groups {
+			groups[index].load = 0
+		}
+	}
+	goals, isByLoad, err := m.planRound(ctx, groups)
+	if len(goals) > 0 {
+		err = m.MoveSpans(ctx, goals...)
+	}
+	if isByLoad {
+		m.loadCooldownEnd = m.options.Clock.Now().Add(loadCooldownIntervals * policy.Interval)
+	}
+	if len(goals) > 0 || err != nil {
 		return 0, err
-	} else if isByLoad {
-		return loadCooldownIntervals * policy.Interval, m.MoveSpans(ctx, goals...)
-	} else if len(goals) > 0 {
-		return 0, m.MoveSpans(ctx, goals...)
 	}
 	if span, groupID := planMerge(m.options.Maps.Get().Routes, groups, m.options.HasTenant); span != nil {
 		return 0, m.MoveSpan(ctx, span, groupID)

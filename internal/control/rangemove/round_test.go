@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -148,4 +149,35 @@ func TestPlannerPairsAllUnevenGroups(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, goals, 2)
 	require.ElementsMatch(t, []uint32{secondGroup, fourthGroup}, []uint32{goals[0].GroupID, goals[1].GroupID})
+}
+
+// importingGroups reports a load of firstGroup that no move sheds.
+type importingGroups struct{ *environment }
+
+func (g importingGroups) GetGroupStats(ctx context.Context, request *wire.GetGroupStatsRequest) (*wire.GetGroupStatsResponse, error) {
+	stats, err := g.environment.GetGroupStats(ctx, request)
+	if err == nil && request.GroupId == firstGroup {
+		stats.WritesPerSecond = 30_000
+	}
+	return stats, err
+}
+
+func (g importingGroups) SuggestSpan(ctx context.Context, request *wire.SuggestSpanRequest) (*wire.SuggestSpanResponse, error) {
+	if request.LoadShare == 0 {
+		return g.environment.SuggestSpan(ctx, request)
+	}
+	return &wire.SuggestSpanResponse{Span: &wire.Span{Start: makeKey(99), End: makeKey(100)}, KeyCount: 1, LoadShare: 0.5}, nil
+}
+
+func TestImportSpreadsAlthoughMovesByLoadHaveNoEffect(t *testing.T) {
+	e := startEnvironment(t)
+	e.preloadKeys(t, 100)
+	mover := e.newMover(Policy{Interval: time.Hour, MinKeyDifference: 10})
+	mover.options.Groups = importingGroups{e}
+	for roundCount := 0; e.getKeyCounts(t) != [2]uint64{50, 50}; roundCount++ {
+		require.Less(t, roundCount, 20)
+		if _, err := mover.rebalance(e.ctx); !errors.Is(err, ErrCanceled) {
+			require.NoError(t, err)
+		}
+	}
 }

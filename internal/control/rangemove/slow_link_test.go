@@ -3,6 +3,7 @@ package rangemove
 import (
 	"bytes"
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,11 +20,11 @@ import (
 type slowLink struct {
 	*environment
 	t          *testing.T
-	verifiedAt time.Time // precedes the start of the import's timeouts
+	verifiedAt sync.Map // by chunk, a time that precedes the start of the import's timeouts
 }
 
 func (l *slowLink) VerifyExport(ctx context.Context, request *wire.VerifyExportRequest) error {
-	defer func() { l.verifiedAt = time.Now() }()
+	defer func() { l.verifiedAt.Store(request.Chunk, time.Now()) }()
 	return l.environment.VerifyExport(ctx, request)
 }
 
@@ -31,7 +32,8 @@ func (l *slowLink) StepMove(ctx context.Context, request *wire.StepMoveRequest) 
 	if size := request.Chunk.SizeVT(); size > 64<<10 {
 		deadline, _ := ctx.Deadline()
 		require.Less(l.t, size, 140<<10, "so large an entry delays the heartbeats of its group")
-		require.Greater(l.t, deadline.Sub(l.verifiedAt), time.Duration(size)*time.Second/(64<<10))
+		verifiedAt, _ := l.verifiedAt.Load(request.Chunk)
+		require.Greater(l.t, deadline.Sub(verifiedAt.(time.Time)), time.Duration(size)*time.Second/(64<<10))
 	}
 	return l.environment.StepMove(ctx, request)
 }
