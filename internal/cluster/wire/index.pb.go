@@ -1335,10 +1335,12 @@ type HistoryRefusal struct {
 	// The requested time precedes this one.
 	CompleteSinceMs int64 `protobuf:"varint,1,opt,name=complete_since_ms,json=completeSinceMs,proto3" json:"complete_since_ms,omitempty"`
 	// The requested time has not passed, and this is the latest time that may be true.
-	LatestTimeMs  int64 `protobuf:"varint,2,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
-	IsUnowned     bool  `protobuf:"varint,3,opt,name=is_unowned,json=isUnowned,proto3" json:"is_unowned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatestTimeMs int64 `protobuf:"varint,2,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
+	IsUnowned    bool  `protobuf:"varint,3,opt,name=is_unowned,json=isUnowned,proto3" json:"is_unowned,omitempty"`
+	// The requested time is in a tenant's uncertain_times, which start here and end before complete_since_ms.
+	UncertainSinceMs int64 `protobuf:"varint,4,opt,name=uncertain_since_ms,json=uncertainSinceMs,proto3" json:"uncertain_since_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HistoryRefusal) Reset() {
@@ -1390,6 +1392,13 @@ func (x *HistoryRefusal) GetIsUnowned() bool {
 		return x.IsUnowned
 	}
 	return false
+}
+
+func (x *HistoryRefusal) GetUncertainSinceMs() int64 {
+	if x != nil {
+		return x.UncertainSinceMs
+	}
+	return 0
 }
 
 // The index keys in [start, end). An empty end is the end of the key space.
@@ -2530,12 +2539,13 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x0esearched_spans\x18\x0f \x03(\v2\f.certkv.SpanR\rsearchedSpans\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\r \x01(\x03R\telapsedMs\x12?\n" +
-	"\x0fhistory_refusal\x182 \x01(\v2\x16.certkv.HistoryRefusalR\x0ehistoryRefusal\"\x81\x01\n" +
+	"\x0fhistory_refusal\x182 \x01(\v2\x16.certkv.HistoryRefusalR\x0ehistoryRefusal\"\xaf\x01\n" +
 	"\x0eHistoryRefusal\x12*\n" +
 	"\x11complete_since_ms\x18\x01 \x01(\x03R\x0fcompleteSinceMs\x12$\n" +
 	"\x0elatest_time_ms\x18\x02 \x01(\x03R\flatestTimeMs\x12\x1d\n" +
 	"\n" +
-	"is_unowned\x18\x03 \x01(\bR\tisUnowned\".\n" +
+	"is_unowned\x18\x03 \x01(\bR\tisUnowned\x12,\n" +
+	"\x12uncertain_since_ms\x18\x04 \x01(\x03R\x10uncertainSinceMs\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"\xec\x01\n" +

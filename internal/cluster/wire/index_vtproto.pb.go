@@ -452,6 +452,7 @@ func (m *HistoryRefusal) CloneVT() *HistoryRefusal {
 	r.CompleteSinceMs = m.CompleteSinceMs
 	r.LatestTimeMs = m.LatestTimeMs
 	r.IsUnowned = m.IsUnowned
+	r.UncertainSinceMs = m.UncertainSinceMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1471,6 +1472,9 @@ func (this *HistoryRefusal) EqualVT(that *HistoryRefusal) bool {
 		return false
 	}
 	if this.IsUnowned != that.IsUnowned {
+		return false
+	}
+	if this.UncertainSinceMs != that.UncertainSinceMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3187,6 +3191,11 @@ func (m *HistoryRefusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncertainSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainSinceMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsUnowned {
 		i--
 		if m.IsUnowned {
@@ -4650,6 +4659,9 @@ func (m *HistoryRefusal) SizeVT() (n int) {
 	}
 	if m.IsUnowned {
 		n += 2
+	}
+	if m.UncertainSinceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncertainSinceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8338,6 +8350,25 @@ func (m *HistoryRefusal) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUnowned = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainSinceMs", wireType)
+			}
+			m.UncertainSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14183,6 +14214,25 @@ func (m *HistoryRefusal) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsUnowned = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainSinceMs", wireType)
+			}
+			m.UncertainSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,9 +29,10 @@ type TenantHistory struct {
 	// The version of the tenant directory that period_seconds came from.
 	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Sorted, disjoint and inside the tenant. The group records the changes of exactly these keys.
-	Ranges        []*HistoryRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ranges         []*HistoryRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	UncertainTimes *TimeInterval   `protobuf:"bytes,5,opt,name=uncertain_times,json=uncertainTimes,proto3" json:"uncertain_times,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TenantHistory) Reset() {
@@ -92,6 +93,66 @@ func (x *TenantHistory) GetRanges() []*HistoryRange {
 	return nil
 }
 
+func (x *TenantHistory) GetUncertainTimes() *TimeInterval {
+	if x != nil {
+		return x.UncertainTimes
+	}
+	return nil
+}
+
+// Changes were recorded from start_ms on while the true time may have been up to end_ms, so the state between is unknown.
+type TimeInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	EndMs         int64                  `protobuf:"varint,2,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeInterval) Reset() {
+	*x = TimeInterval{}
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeInterval) ProtoMessage() {}
+
+func (x *TimeInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeInterval.ProtoReflect.Descriptor instead.
+func (*TimeInterval) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TimeInterval) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *TimeInterval) GetEndMs() int64 {
+	if x != nil {
+		return x.EndMs
+	}
+	return 0
+}
+
 type HistoryRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -103,7 +164,7 @@ type HistoryRange struct {
 
 func (x *HistoryRange) Reset() {
 	*x = HistoryRange{}
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +176,7 @@ func (x *HistoryRange) String() string {
 func (*HistoryRange) ProtoMessage() {}
 
 func (x *HistoryRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[1]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +189,7 @@ func (x *HistoryRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRange.ProtoReflect.Descriptor instead.
 func (*HistoryRange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *HistoryRange) GetSpan() *Span {
@@ -160,7 +221,7 @@ type HistoryRecord struct {
 
 func (x *HistoryRecord) Reset() {
 	*x = HistoryRecord{}
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +233,7 @@ func (x *HistoryRecord) String() string {
 func (*HistoryRecord) ProtoMessage() {}
 
 func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[2]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +246,7 @@ func (x *HistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRecord.ProtoReflect.Descriptor instead.
 func (*HistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryRecord) GetKey() []byte {
@@ -228,7 +289,7 @@ type SetHistoryRequest struct {
 
 func (x *SetHistoryRequest) Reset() {
 	*x = SetHistoryRequest{}
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +301,7 @@ func (x *SetHistoryRequest) String() string {
 func (*SetHistoryRequest) ProtoMessage() {}
 
 func (x *SetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[3]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +314,7 @@ func (x *SetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*SetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetHistoryRequest) GetGroupId() uint32 {
@@ -290,7 +351,7 @@ type HistorySetting struct {
 
 func (x *HistorySetting) Reset() {
 	*x = HistorySetting{}
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +363,7 @@ func (x *HistorySetting) String() string {
 func (*HistorySetting) ProtoMessage() {}
 
 func (x *HistorySetting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +376,7 @@ func (x *HistorySetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistorySetting.ProtoReflect.Descriptor instead.
 func (*HistorySetting) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HistorySetting) GetTenantId() uint64 {
@@ -351,7 +412,7 @@ type SetHistoryResponse struct {
 
 func (x *SetHistoryResponse) Reset() {
 	*x = SetHistoryResponse{}
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +424,7 @@ func (x *SetHistoryResponse) String() string {
 func (*SetHistoryResponse) ProtoMessage() {}
 
 func (x *SetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +437,7 @@ func (x *SetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*SetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetHistoryResponse) GetUnlistedTenantIds() []uint64 {
@@ -414,7 +475,7 @@ type ReadHistoryRequest struct {
 
 func (x *ReadHistoryRequest) Reset() {
 	*x = ReadHistoryRequest{}
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +487,7 @@ func (x *ReadHistoryRequest) String() string {
 func (*ReadHistoryRequest) ProtoMessage() {}
 
 func (x *ReadHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +500,7 @@ func (x *ReadHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ReadHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadHistoryRequest) GetGroupId() uint32 {
@@ -530,7 +591,7 @@ type ReadHistoryResponse struct {
 
 func (x *ReadHistoryResponse) Reset() {
 	*x = ReadHistoryResponse{}
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +603,7 @@ func (x *ReadHistoryResponse) String() string {
 func (*ReadHistoryResponse) ProtoMessage() {}
 
 func (x *ReadHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +616,7 @@ func (x *ReadHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ReadHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadHistoryResponse) GetRefusal() *HistoryRefusal {
@@ -615,7 +676,7 @@ type KeyVersion struct {
 
 func (x *KeyVersion) Reset() {
 	*x = KeyVersion{}
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +688,7 @@ func (x *KeyVersion) String() string {
 func (*KeyVersion) ProtoMessage() {}
 
 func (x *KeyVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +701,7 @@ func (x *KeyVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVersion.ProtoReflect.Descriptor instead.
 func (*KeyVersion) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyVersion) GetVersion() uint64 {
@@ -682,12 +743,16 @@ var File_internal_cluster_wire_key_history_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_key_history_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/wire/key_history.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a#internal/cluster/wire/witness.proto\"\xae\x01\n" +
+	"'internal/cluster/wire/key_history.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a#internal/cluster/wire/witness.proto\"\xed\x01\n" +
 	"\rTenantHistory\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12%\n" +
 	"\x0eperiod_seconds\x18\x02 \x01(\rR\rperiodSeconds\x12+\n" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12,\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x14.certkv.HistoryRangeR\x06ranges\"\\\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x14.certkv.HistoryRangeR\x06ranges\x12=\n" +
+	"\x0funcertain_times\x18\x05 \x01(\v2\x14.certkv.TimeIntervalR\x0euncertainTimes\"@\n" +
+	"\fTimeInterval\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
+	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\\\n" +
 	"\fHistoryRange\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12*\n" +
 	"\x11complete_since_ms\x18\x02 \x01(\x03R\x0fcompleteSinceMs\"y\n" +
@@ -748,36 +813,38 @@ func file_internal_cluster_wire_key_history_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_key_history_proto_rawDescData
 }
 
-var file_internal_cluster_wire_key_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_cluster_wire_key_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_wire_key_history_proto_goTypes = []any{
 	(*TenantHistory)(nil),       // 0: certkv.TenantHistory
-	(*HistoryRange)(nil),        // 1: certkv.HistoryRange
-	(*HistoryRecord)(nil),       // 2: certkv.HistoryRecord
-	(*SetHistoryRequest)(nil),   // 3: certkv.SetHistoryRequest
-	(*HistorySetting)(nil),      // 4: certkv.HistorySetting
-	(*SetHistoryResponse)(nil),  // 5: certkv.SetHistoryResponse
-	(*ReadHistoryRequest)(nil),  // 6: certkv.ReadHistoryRequest
-	(*ReadHistoryResponse)(nil), // 7: certkv.ReadHistoryResponse
-	(*KeyVersion)(nil),          // 8: certkv.KeyVersion
-	(*Span)(nil),                // 9: certkv.Span
-	(*CommitPosition)(nil),      // 10: certkv.CommitPosition
-	(*GatewayClock)(nil),        // 11: certkv.GatewayClock
-	(*HistoryRefusal)(nil),      // 12: certkv.HistoryRefusal
+	(*TimeInterval)(nil),        // 1: certkv.TimeInterval
+	(*HistoryRange)(nil),        // 2: certkv.HistoryRange
+	(*HistoryRecord)(nil),       // 3: certkv.HistoryRecord
+	(*SetHistoryRequest)(nil),   // 4: certkv.SetHistoryRequest
+	(*HistorySetting)(nil),      // 5: certkv.HistorySetting
+	(*SetHistoryResponse)(nil),  // 6: certkv.SetHistoryResponse
+	(*ReadHistoryRequest)(nil),  // 7: certkv.ReadHistoryRequest
+	(*ReadHistoryResponse)(nil), // 8: certkv.ReadHistoryResponse
+	(*KeyVersion)(nil),          // 9: certkv.KeyVersion
+	(*Span)(nil),                // 10: certkv.Span
+	(*CommitPosition)(nil),      // 11: certkv.CommitPosition
+	(*GatewayClock)(nil),        // 12: certkv.GatewayClock
+	(*HistoryRefusal)(nil),      // 13: certkv.HistoryRefusal
 }
 var file_internal_cluster_wire_key_history_proto_depIdxs = []int32{
-	1,  // 0: certkv.TenantHistory.ranges:type_name -> certkv.HistoryRange
-	9,  // 1: certkv.HistoryRange.span:type_name -> certkv.Span
-	4,  // 2: certkv.SetHistoryRequest.settings:type_name -> certkv.HistorySetting
-	9,  // 3: certkv.SetHistoryResponse.applied_spans:type_name -> certkv.Span
-	10, // 4: certkv.ReadHistoryRequest.witnessed:type_name -> certkv.CommitPosition
-	11, // 5: certkv.ReadHistoryRequest.gateway_clock:type_name -> certkv.GatewayClock
-	12, // 6: certkv.ReadHistoryResponse.refusal:type_name -> certkv.HistoryRefusal
-	8,  // 7: certkv.ReadHistoryResponse.versions:type_name -> certkv.KeyVersion
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2,  // 0: certkv.TenantHistory.ranges:type_name -> certkv.HistoryRange
+	1,  // 1: certkv.TenantHistory.uncertain_times:type_name -> certkv.TimeInterval
+	10, // 2: certkv.HistoryRange.span:type_name -> certkv.Span
+	5,  // 3: certkv.SetHistoryRequest.settings:type_name -> certkv.HistorySetting
+	10, // 4: certkv.SetHistoryResponse.applied_spans:type_name -> certkv.Span
+	11, // 5: certkv.ReadHistoryRequest.witnessed:type_name -> certkv.CommitPosition
+	12, // 6: certkv.ReadHistoryRequest.gateway_clock:type_name -> certkv.GatewayClock
+	13, // 7: certkv.ReadHistoryResponse.refusal:type_name -> certkv.HistoryRefusal
+	9,  // 8: certkv.ReadHistoryResponse.versions:type_name -> certkv.KeyVersion
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_key_history_proto_init() }
@@ -793,7 +860,7 @@ func file_internal_cluster_wire_key_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_key_history_proto_rawDesc), len(file_internal_cluster_wire_key_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -312,6 +312,27 @@ func TestHistoryDoesNotStartAtAnUncertainTime(t *testing.T) {
 	require.NotEmpty(t, h.setHistory(firstGroup, day).AppliedSpans)
 }
 
+func TestChangeAtAnUncertainTimeHidesOnlyThatTime(t *testing.T) {
+	h := newHistoryHarness(t, day)
+	h.putValue("key", "good")
+	beforeMs := h.takeTimeMs()
+	h.advanceClock(time.Second)
+	h.putValue("other", "value")
+	h.restartWithOffset(time.Hour, 0)
+	h.putValue("key", "bad")
+	h.advanceClock(time.Minute)
+	afterMs := h.takeTimeMs()
+	require.Greater(t, afterMs, beforeMs+time.Hour.Milliseconds())
+	requireAnswers := func(groupID uint32) {
+		h.requireValueAsOf(groupID, "key", beforeMs, "good")
+		require.NotZero(t, h.readAsOf(groupID, "key", beforeMs+(30*time.Minute).Milliseconds()).Refusal.GetUncertainSinceMs())
+		h.requireValueAsOf(groupID, "key", afterMs, "bad")
+	}
+	requireAnswers(firstGroup)
+	h.beginMove(1, firstGroup, secondGroup, "", "m").finish()
+	requireAnswers(secondGroup)
+}
+
 func TestEachRangeKeepsItsOwnStartAfterAMove(t *testing.T) {
 	h := newCompactHarness(t)
 	h.putKeys("a", "z")

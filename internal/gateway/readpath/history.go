@@ -33,6 +33,9 @@ func (r *Reader) handleRefusal(refusal *wire.HistoryRefusal, asOfMs int64) (retr
 	switch lead := time.Duration(asOfMs-refusal.LatestTimeMs+1) * time.Millisecond; {
 	case refusal.IsUnowned:
 		return indexclient.ErrRangeMoving, nil
+	case refusal.UncertainSinceMs != 0:
+		return nil, apierror.Errorf(apierror.KindGone, "history_unavailable", "as_of is %s, but keys changed at unknown times from %s to %s, after an outage or under wrong clocks",
+			attribute.FormatUnixMs(asOfMs), attribute.FormatUnixMs(refusal.UncertainSinceMs), attribute.FormatUnixMs(refusal.CompleteSinceMs))
 	case refusal.CompleteSinceMs != 0:
 		return nil, apierror.Errorf(apierror.KindGone, "history_unavailable", "as_of is %s, but the history starts at %s",
 			attribute.FormatUnixMs(asOfMs), attribute.FormatUnixMs(refusal.CompleteSinceMs))

@@ -55,6 +55,9 @@ func (m *Machine) Apply(batch *pebble.Batch, logged consensus.Entry) (result any
 	case len(entry.InitialSpans) > 0:
 		err = m.saveOwnership(entry.InitialSpans, nil)
 	}
+	if err == nil && !decoded.hasDamagedTimes {
+		err = m.recordUncertainTimes(entry)
+	}
 	if err = cmp.Or(err, m.historyErr); err != nil {
 		return nil, fmt.Errorf("apply index entry %d: %w", logged.Index, err)
 	}

@@ -76,7 +76,9 @@ func (r historyRanges) advanceRanges(timeMs int64) (advanced historyRanges) {
 func getRanges(history *wire.TenantHistory) historyRanges { return history.GetRanges() }
 
 func withRanges(history *wire.TenantHistory, ranges historyRanges) *wire.TenantHistory {
-	return &wire.TenantHistory{TenantId: history.TenantId, PeriodSeconds: history.PeriodSeconds, DirectoryVersion: history.DirectoryVersion, Ranges: ranges}
+	return &wire.TenantHistory{
+		TenantId: history.TenantId, PeriodSeconds: history.PeriodSeconds, DirectoryVersion: history.DirectoryVersion, Ranges: ranges, UncertainTimes: history.UncertainTimes,
+	}
 }
 
 // getPeriodStartMs returns the earliest time that history must keep at timeMs.
@@ -101,7 +103,7 @@ func getTenantHistoryBounds(span *wire.Span) store.Bounds {
 func (m *Machine) loadTenantHistory(_, value []byte) error {
 	history := &wire.TenantHistory{}
 	err := wire.DecodeKnown(history, value)
-	m.histories[history.TenantId] = history
+	m.histories[history.TenantId], m.maxUncertainEndMs = history, max(m.maxUncertainEndMs, history.UncertainTimes.GetEndMs())
 	return err
 }
 
@@ -117,6 +119,7 @@ func (m *Machine) saveHistory(tenantID uint64, history *wire.TenantHistory) {
 		_ = m.batch.Delete(getTenantHistoryKey(tenantID), nil)
 		return
 	}
+	m.maxUncertainEndMs = max(m.maxUncertainEndMs, history.UncertainTimes.GetEndMs())
 	encoded, _ := history.MarshalVT() // It cannot fail.
 	m.histories[tenantID] = history.CloneVT()
 	m.set(getTenantHistoryKey(tenantID), encoded)

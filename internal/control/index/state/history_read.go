@@ -25,7 +25,7 @@ func (s *Snapshot) checkHistory(span *wire.Span, asOfMs int64, clock clocks.Read
 	for _, current := range ranges {
 		completeSinceMs = max(completeSinceMs, current.CompleteSinceMs)
 	}
-	switch {
+	switch uncertain := history.GetUncertainTimes(); {
 	case asOfMs == 0:
 	case asOfMs < completeSinceMs:
 		return 0, &wire.HistoryRefusal{CompleteSinceMs: completeSinceMs}, nil
@@ -33,6 +33,8 @@ func (s *Snapshot) checkHistory(span *wire.Span, asOfMs int64, clock clocks.Read
 		return 0, &wire.HistoryRefusal{LatestTimeMs: max(s.TimeMs, clock.LatestMs)}, nil
 	case asOfMs >= s.TimeMs:
 		return 0, nil, ErrKeyIsDue
+	case asOfMs >= uncertain.GetStartMs() && asOfMs < uncertain.GetEndMs():
+		return 0, &wire.HistoryRefusal{UncertainSinceMs: uncertain.StartMs, CompleteSinceMs: uncertain.EndMs}, nil
 	}
 	return completeSinceMs, nil, nil
 }

@@ -26,6 +26,7 @@ func (m *Machine) recordChange(key []byte, next store.HeadSummary) Usage {
 	if tenantID := store.GetTenantID(key); getRanges(m.histories[tenantID]).findRange(key) == nil || !m.next.Owns(key) || m.Tenants.IsDeleted(tenantID) {
 		return Usage{}
 	}
+	m.changedHistoryIDs = append(m.changedHistoryIDs, store.GetTenantID(key))
 	replaced, err := m.readHead(key)
 	m.historyErr = cmp.Or(m.historyErr, err)
 	id := store.ChangeID{Key: key, TimeMs: m.next.TimeMs, Version: cmp.Or(next.Version, m.next.lastVersion)}
@@ -147,7 +148,9 @@ func (m *Machine) importHistory(chunk *wire.MoveChunk, move *wire.MoveProgress) 
 		for _, added := range getRanges(imported).clipRanges(keyspan.Set{move.Span}) {
 			ranges = ranges.replaceRange(added.Span, added.CompleteSinceMs)
 		}
-		m.saveHistory(imported.TenantId, withRanges(newer, ranges))
+		merged := withRanges(newer, ranges)
+		merged.UncertainTimes = joinIntervals(m.histories[imported.TenantId].GetUncertainTimes(), imported.UncertainTimes)
+		m.saveHistory(imported.TenantId, merged)
 		move.HasHistory = true
 	}
 	for _, record := range chunk.HistoryRecords {

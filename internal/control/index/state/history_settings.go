@@ -37,7 +37,9 @@ func (s *Summary) computeHistory(current *wire.TenantHistory, change settingChan
 	for _, span := range uncovered {
 		ranges = ranges.replaceRange(span, s.TimeMs)
 	}
-	return &wire.TenantHistory{TenantId: change.TenantId, PeriodSeconds: change.PeriodSeconds, DirectoryVersion: change.directoryVersion, Ranges: ranges}
+	return &wire.TenantHistory{
+		TenantId: change.TenantId, PeriodSeconds: change.PeriodSeconds, DirectoryVersion: change.directoryVersion, Ranges: ranges, UncertainTimes: current.GetUncertainTimes(),
+	}
 }
 
 // applyHistorySettings cancels an export whose keys gain or lose their history, because the target has the old ranges.
