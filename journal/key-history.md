@@ -29,8 +29,9 @@ Each range stores the time since which it has every change. An earlier `as_of` g
 - **Moves.** The first plan gave an expiry a record at the key's own expiry time, so that source and target could sweep independently. A target whose clock is ahead then answers wrongly.
   Now neither group removes an expired head or an old record of a span with history until its move has ended, and the change log has only what commands did. Enabling or disabling cancels the export.
 - **Changes at an uncertain time.** For 30 s after an outage of over a minute, entries have the time from before it. The first version recorded changes under that time, so an independent test
-  read a put at an `as_of` 2 s before it was sent. Now such a change extends one interval of its tenant, from group time to the latest time that may be true, in which reads get 410.
+  read a put at an `as_of` 2 s before it was sent. Now such a change adds an interval for its range, from group time to the latest time that may be true, in which reads get 410.
   Recording it under the latest time would be wrong if the clocks were ahead; a reset would lose the undo just when it is needed; and refusing the writes would make history cost availability.
+  A single interval per tenant failed in the simulation: two events hid the time between them, which had been readable.
 
 ## Quota
 

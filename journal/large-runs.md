@@ -46,3 +46,7 @@ So the change halves the tail and ends the collapse of a cold leader, but a lead
 A miss then costs 75 to 90 µs of CPU time, of which the system calls are a quarter. The rest is spread over the tables of all sublevels: opening an iterator, its range deletions, its filter, and the caches' own lookups.
 
 Wrong guesses: that the gateways' windows were too small for the distance, since the refusals came from them; and that Pebble's cache lock was contended, since the trace charged the waits to its release.
+
+## The second run
+
+The question is the same, after the changes to repair, snapshots, slow leaders, stream credits and disk reads that the first run caused. The machines and the faults are the same too, and the rate is the full 64,000/s.

@@ -29,8 +29,8 @@ type TenantHistory struct {
 	// The version of the tenant directory that period_seconds came from.
 	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Sorted, disjoint and inside the tenant. The group records the changes of exactly these keys.
-	Ranges         []*HistoryRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	UncertainTimes *TimeInterval   `protobuf:"bytes,5,opt,name=uncertain_times,json=uncertainTimes,proto3" json:"uncertain_times,omitempty"`
+	Ranges         []*HistoryRange      `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	UncertainTimes []*UncertainInterval `protobuf:"bytes,5,rep,name=uncertain_times,json=uncertainTimes,proto3" json:"uncertain_times,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -93,36 +93,37 @@ func (x *TenantHistory) GetRanges() []*HistoryRange {
 	return nil
 }
 
-func (x *TenantHistory) GetUncertainTimes() *TimeInterval {
+func (x *TenantHistory) GetUncertainTimes() []*UncertainInterval {
 	if x != nil {
 		return x.UncertainTimes
 	}
 	return nil
 }
 
-// Changes were recorded from start_ms on while the true time may have been up to end_ms, so the state between is unknown.
-type TimeInterval struct {
+// Changes in span were recorded from start_ms on while the true time may have been up to end_ms, so the state between is unknown.
+type UncertainInterval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartMs       int64                  `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	EndMs         int64                  `protobuf:"varint,2,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
+	Span          *Span                  `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TimeInterval) Reset() {
-	*x = TimeInterval{}
+func (x *UncertainInterval) Reset() {
+	*x = UncertainInterval{}
 	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TimeInterval) String() string {
+func (x *UncertainInterval) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TimeInterval) ProtoMessage() {}
+func (*UncertainInterval) ProtoMessage() {}
 
-func (x *TimeInterval) ProtoReflect() protoreflect.Message {
+func (x *UncertainInterval) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_cluster_wire_key_history_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -134,23 +135,30 @@ func (x *TimeInterval) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TimeInterval.ProtoReflect.Descriptor instead.
-func (*TimeInterval) Descriptor() ([]byte, []int) {
+// Deprecated: Use UncertainInterval.ProtoReflect.Descriptor instead.
+func (*UncertainInterval) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_wire_key_history_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *TimeInterval) GetStartMs() int64 {
+func (x *UncertainInterval) GetStartMs() int64 {
 	if x != nil {
 		return x.StartMs
 	}
 	return 0
 }
 
-func (x *TimeInterval) GetEndMs() int64 {
+func (x *UncertainInterval) GetEndMs() int64 {
 	if x != nil {
 		return x.EndMs
 	}
 	return 0
+}
+
+func (x *UncertainInterval) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
 }
 
 type HistoryRange struct {
@@ -743,16 +751,17 @@ var File_internal_cluster_wire_key_history_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_key_history_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/wire/key_history.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a#internal/cluster/wire/witness.proto\"\xed\x01\n" +
+	"'internal/cluster/wire/key_history.proto\x12\x06certkv\x1a!internal/cluster/wire/index.proto\x1a#internal/cluster/wire/witness.proto\"\xf2\x01\n" +
 	"\rTenantHistory\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12%\n" +
 	"\x0eperiod_seconds\x18\x02 \x01(\rR\rperiodSeconds\x12+\n" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12,\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x14.certkv.HistoryRangeR\x06ranges\x12=\n" +
-	"\x0funcertain_times\x18\x05 \x01(\v2\x14.certkv.TimeIntervalR\x0euncertainTimes\"@\n" +
-	"\fTimeInterval\x12\x19\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x14.certkv.HistoryRangeR\x06ranges\x12B\n" +
+	"\x0funcertain_times\x18\x05 \x03(\v2\x19.certkv.UncertainIntervalR\x0euncertainTimes\"g\n" +
+	"\x11UncertainInterval\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\\\n" +
+	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\x12 \n" +
+	"\x04span\x18\x03 \x01(\v2\f.certkv.SpanR\x04span\"\\\n" +
 	"\fHistoryRange\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.certkv.SpanR\x04span\x12*\n" +
 	"\x11complete_since_ms\x18\x02 \x01(\x03R\x0fcompleteSinceMs\"y\n" +
@@ -816,7 +825,7 @@ func file_internal_cluster_wire_key_history_proto_rawDescGZIP() []byte {
 var file_internal_cluster_wire_key_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_wire_key_history_proto_goTypes = []any{
 	(*TenantHistory)(nil),       // 0: certkv.TenantHistory
-	(*TimeInterval)(nil),        // 1: certkv.TimeInterval
+	(*UncertainInterval)(nil),   // 1: certkv.UncertainInterval
 	(*HistoryRange)(nil),        // 2: certkv.HistoryRange
 	(*HistoryRecord)(nil),       // 3: certkv.HistoryRecord
 	(*SetHistoryRequest)(nil),   // 4: certkv.SetHistoryRequest
@@ -832,19 +841,20 @@ var file_internal_cluster_wire_key_history_proto_goTypes = []any{
 }
 var file_internal_cluster_wire_key_history_proto_depIdxs = []int32{
 	2,  // 0: certkv.TenantHistory.ranges:type_name -> certkv.HistoryRange
-	1,  // 1: certkv.TenantHistory.uncertain_times:type_name -> certkv.TimeInterval
-	10, // 2: certkv.HistoryRange.span:type_name -> certkv.Span
-	5,  // 3: certkv.SetHistoryRequest.settings:type_name -> certkv.HistorySetting
-	10, // 4: certkv.SetHistoryResponse.applied_spans:type_name -> certkv.Span
-	11, // 5: certkv.ReadHistoryRequest.witnessed:type_name -> certkv.CommitPosition
-	12, // 6: certkv.ReadHistoryRequest.gateway_clock:type_name -> certkv.GatewayClock
-	13, // 7: certkv.ReadHistoryResponse.refusal:type_name -> certkv.HistoryRefusal
-	9,  // 8: certkv.ReadHistoryResponse.versions:type_name -> certkv.KeyVersion
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	1,  // 1: certkv.TenantHistory.uncertain_times:type_name -> certkv.UncertainInterval
+	10, // 2: certkv.UncertainInterval.span:type_name -> certkv.Span
+	10, // 3: certkv.HistoryRange.span:type_name -> certkv.Span
+	5,  // 4: certkv.SetHistoryRequest.settings:type_name -> certkv.HistorySetting
+	10, // 5: certkv.SetHistoryResponse.applied_spans:type_name -> certkv.Span
+	11, // 6: certkv.ReadHistoryRequest.witnessed:type_name -> certkv.CommitPosition
+	12, // 7: certkv.ReadHistoryRequest.gateway_clock:type_name -> certkv.GatewayClock
+	13, // 8: certkv.ReadHistoryResponse.refusal:type_name -> certkv.HistoryRefusal
+	9,  // 9: certkv.ReadHistoryResponse.versions:type_name -> certkv.KeyVersion
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_key_history_proto_init() }

@@ -29,13 +29,19 @@ func (m *TenantHistory) CloneVT() *TenantHistory {
 	r.TenantId = m.TenantId
 	r.PeriodSeconds = m.PeriodSeconds
 	r.DirectoryVersion = m.DirectoryVersion
-	r.UncertainTimes = m.UncertainTimes.CloneVT()
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*HistoryRange, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Ranges = tmpContainer
+	}
+	if rhs := m.UncertainTimes; rhs != nil {
+		tmpContainer := make([]*UncertainInterval, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UncertainTimes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -48,13 +54,14 @@ func (m *TenantHistory) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *TimeInterval) CloneVT() *TimeInterval {
+func (m *UncertainInterval) CloneVT() *UncertainInterval {
 	if m == nil {
-		return (*TimeInterval)(nil)
+		return (*UncertainInterval)(nil)
 	}
-	r := new(TimeInterval)
+	r := new(UncertainInterval)
 	r.StartMs = m.StartMs
 	r.EndMs = m.EndMs
+	r.Span = m.Span.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -62,7 +69,7 @@ func (m *TimeInterval) CloneVT() *TimeInterval {
 	return r
 }
 
-func (m *TimeInterval) CloneMessageVT() proto.Message {
+func (m *UncertainInterval) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -303,8 +310,22 @@ func (this *TenantHistory) EqualVT(that *TenantHistory) bool {
 			}
 		}
 	}
-	if !this.UncertainTimes.EqualVT(that.UncertainTimes) {
+	if len(this.UncertainTimes) != len(that.UncertainTimes) {
 		return false
+	}
+	for i, vx := range this.UncertainTimes {
+		vy := that.UncertainTimes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UncertainInterval{}
+			}
+			if q == nil {
+				q = &UncertainInterval{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -316,7 +337,7 @@ func (this *TenantHistory) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *TimeInterval) EqualVT(that *TimeInterval) bool {
+func (this *UncertainInterval) EqualVT(that *UncertainInterval) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -328,11 +349,14 @@ func (this *TimeInterval) EqualVT(that *TimeInterval) bool {
 	if this.EndMs != that.EndMs {
 		return false
 	}
+	if !this.Span.EqualVT(that.Span) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *TimeInterval) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*TimeInterval)
+func (this *UncertainInterval) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*UncertainInterval)
 	if !ok {
 		return false
 	}
@@ -649,15 +673,17 @@ func (m *TenantHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UncertainTimes != nil {
-		size, err := m.UncertainTimes.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.UncertainTimes) > 0 {
+		for iNdEx := len(m.UncertainTimes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UncertainTimes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2a
 	}
 	if len(m.Ranges) > 0 {
 		for iNdEx := len(m.Ranges) - 1; iNdEx >= 0; iNdEx-- {
@@ -690,7 +716,7 @@ func (m *TenantHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *TimeInterval) MarshalVT() (dAtA []byte, err error) {
+func (m *UncertainInterval) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -703,12 +729,12 @@ func (m *TimeInterval) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *TimeInterval) MarshalToVT(dAtA []byte) (int, error) {
+func (m *UncertainInterval) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *TimeInterval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *UncertainInterval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -719,6 +745,16 @@ func (m *TimeInterval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Span != nil {
+		size, err := m.Span.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.EndMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndMs))
@@ -1255,15 +1291,17 @@ func (m *TenantHistory) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.UncertainTimes != nil {
-		l = m.UncertainTimes.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.UncertainTimes) > 0 {
+		for _, e := range m.UncertainTimes {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *TimeInterval) SizeVT() (n int) {
+func (m *UncertainInterval) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1274,6 +1312,10 @@ func (m *TimeInterval) SizeVT() (n int) {
 	}
 	if m.EndMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndMs))
+	}
+	if m.Span != nil {
+		l = m.Span.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1630,10 +1672,8 @@ func (m *TenantHistory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.UncertainTimes == nil {
-				m.UncertainTimes = &TimeInterval{}
-			}
-			if err := m.UncertainTimes.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			m.UncertainTimes = append(m.UncertainTimes, &UncertainInterval{})
+			if err := m.UncertainTimes[len(m.UncertainTimes)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1659,11 +1699,11 @@ func (m *TenantHistory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *TimeInterval) UnmarshalVT(dAtA []byte) error {
+func (m *UncertainInterval) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *TimeInterval) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *UncertainInterval) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -1690,10 +1730,10 @@ func (m *TimeInterval) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TimeInterval: wiretype end group for non-group")
+			return fmt.Errorf("proto: UncertainInterval: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TimeInterval: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UncertainInterval: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1734,6 +1774,42 @@ func (m *TimeInterval) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Span", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Span == nil {
+				m.Span = &Span{}
+			}
+			if err := m.Span.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3246,10 +3322,8 @@ func (m *TenantHistory) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.UncertainTimes == nil {
-				m.UncertainTimes = &TimeInterval{}
-			}
-			if err := m.UncertainTimes.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			m.UncertainTimes = append(m.UncertainTimes, &UncertainInterval{})
+			if err := m.UncertainTimes[len(m.UncertainTimes)-1].unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3275,11 +3349,11 @@ func (m *TenantHistory) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *TimeInterval) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *UncertainInterval) UnmarshalVTUnsafe(dAtA []byte) error {
 	return m.unmarshalVTUnsafeDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *TimeInterval) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
+func (m *UncertainInterval) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -3306,10 +3380,10 @@ func (m *TimeInterval) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TimeInterval: wiretype end group for non-group")
+			return fmt.Errorf("proto: UncertainInterval: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TimeInterval: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UncertainInterval: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3350,6 +3424,42 @@ func (m *TimeInterval) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Span", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Span == nil {
+				m.Span = &Span{}
+			}
+			if err := m.Span.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

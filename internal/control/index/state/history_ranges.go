@@ -103,7 +103,7 @@ func getTenantHistoryBounds(span *wire.Span) store.Bounds {
 func (m *Machine) loadTenantHistory(_, value []byte) error {
 	history := &wire.TenantHistory{}
 	err := wire.DecodeKnown(history, value)
-	m.histories[history.TenantId], m.maxUncertainEndMs = history, max(m.maxUncertainEndMs, history.UncertainTimes.GetEndMs())
+	m.histories[history.TenantId], m.maxUncertainEndMs = history, max(m.maxUncertainEndMs, getUncertainEndMs(history))
 	return err
 }
 
@@ -119,7 +119,7 @@ func (m *Machine) saveHistory(tenantID uint64, history *wire.TenantHistory) {
 		_ = m.batch.Delete(getTenantHistoryKey(tenantID), nil)
 		return
 	}
-	m.maxUncertainEndMs = max(m.maxUncertainEndMs, history.UncertainTimes.GetEndMs())
+	m.maxUncertainEndMs = max(m.maxUncertainEndMs, getUncertainEndMs(history))
 	encoded, _ := history.MarshalVT() // It cannot fail.
 	m.histories[tenantID] = history.CloneVT()
 	m.set(getTenantHistoryKey(tenantID), encoded)

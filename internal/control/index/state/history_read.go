@@ -25,7 +25,7 @@ func (s *Snapshot) checkHistory(span *wire.Span, asOfMs int64, clock clocks.Read
 	for _, current := range ranges {
 		completeSinceMs = max(completeSinceMs, current.CompleteSinceMs)
 	}
-	switch uncertain := history.GetUncertainTimes(); {
+	switch uncertain := findUncertainInterval(history, span, asOfMs); {
 	case asOfMs == 0:
 	case asOfMs < completeSinceMs:
 		return 0, &wire.HistoryRefusal{CompleteSinceMs: completeSinceMs}, nil
@@ -33,7 +33,7 @@ func (s *Snapshot) checkHistory(span *wire.Span, asOfMs int64, clock clocks.Read
 		return 0, &wire.HistoryRefusal{LatestTimeMs: max(s.TimeMs, clock.LatestMs)}, nil
 	case asOfMs >= s.TimeMs:
 		return 0, nil, ErrKeyIsDue
-	case asOfMs >= uncertain.GetStartMs() && asOfMs < uncertain.GetEndMs():
+	case uncertain != nil:
 		return 0, &wire.HistoryRefusal{UncertainSinceMs: uncertain.StartMs, CompleteSinceMs: uncertain.EndMs}, nil
 	}
 	return completeSinceMs, nil, nil

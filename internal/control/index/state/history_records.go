@@ -23,10 +23,12 @@ func (m *Machine) recordChange(key []byte, next store.HeadSummary) Usage {
 	if len(m.histories) == 0 {
 		return Usage{}
 	}
-	if tenantID := store.GetTenantID(key); getRanges(m.histories[tenantID]).findRange(key) == nil || !m.next.Owns(key) || m.Tenants.IsDeleted(tenantID) {
+	tenantID := store.GetTenantID(key)
+	covering := getRanges(m.histories[tenantID]).findRange(key)
+	if covering == nil || !m.next.Owns(key) || m.Tenants.IsDeleted(tenantID) {
 		return Usage{}
 	}
-	m.changedHistoryIDs = append(m.changedHistoryIDs, store.GetTenantID(key))
+	m.changedHistorySpans = append(m.changedHistorySpans, covering.Span)
 	replaced, err := m.readHead(key)
 	m.historyErr = cmp.Or(m.historyErr, err)
 	id := store.ChangeID{Key: key, TimeMs: m.next.TimeMs, Version: cmp.Or(next.Version, m.next.lastVersion)}
@@ -149,8 +151,8 @@ func (m *Machine) importHistory(chunk *wire.MoveChunk, move *wire.MoveProgress) 
 			ranges = ranges.replaceRange(added.Span, added.CompleteSinceMs)
 		}
 		merged := withRanges(newer, ranges)
-		merged.UncertainTimes = joinIntervals(m.histories[imported.TenantId].GetUncertainTimes(), imported.UncertainTimes)
-		m.saveHistory(imported.TenantId, merged)
+		merged.UncertainTimes = m.histories[imported.TenantId].GetUncertainTimes()
+		m.saveHistory(imported.TenantId, importUncertainTimes(merged, imported.UncertainTimes, move.Span))
 		move.HasHistory = true
 	}
 	for _, record := range chunk.HistoryRecords {

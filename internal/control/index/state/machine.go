@@ -92,24 +92,24 @@ func (s *Summary) IsMoving(key []byte, phase wire.MovePhase) bool {
 // only causes a read.
 type Machine struct {
 	// The fields of this paragraph belong to Restore, Apply and Commit.
-	next              Summary
-	decoder           entryDecoder
-	plan              []plannedMutation // of the current command
-	batch             *pebble.Batch
-	writes            store.SortedWrites // of heads and secondary indexes, for batch
-	pendingHeads      map[string][]byte  // the uncommitted heads; empty for a deleted key
-	maxPendingCount   int                // the largest size that pendingHeads has had
-	pendingBytes      store.Arena
-	codec             store.HeadCodec
-	encoder           store.SecondaryEncoder
-	results           *resultTable
-	keyBuffer         []byte
-	valueBuffer       []byte
-	histories         map[uint64]*wire.TenantHistory // by tenant id
-	pendingRecords    map[string]pendingRecord       // the uncommitted history records, by database key
-	maxUncertainEndMs int64                          // at least the end of each history's uncertain times
-	changedHistoryIDs []uint64                       // the tenants to whose history the current entry has added
-	historyErr        error                          // of a read for a history record; it fails the entry
+	next                Summary
+	decoder             entryDecoder
+	plan                []plannedMutation // of the current command
+	batch               *pebble.Batch
+	writes              store.SortedWrites // of heads and secondary indexes, for batch
+	pendingHeads        map[string][]byte  // the uncommitted heads; empty for a deleted key
+	maxPendingCount     int                // the largest size that pendingHeads has had
+	pendingBytes        store.Arena
+	codec               store.HeadCodec
+	encoder             store.SecondaryEncoder
+	results             *resultTable
+	keyBuffer           []byte
+	valueBuffer         []byte
+	histories           map[uint64]*wire.TenantHistory // by tenant id
+	pendingRecords      map[string]pendingRecord       // the uncommitted history records, by database key
+	maxUncertainEndMs   int64                          // at least the end of each history's uncertain times
+	changedHistorySpans []*wire.Span                   // the ranges to whose history the current entry has added
+	historyErr          error                          // of a read for a history record; it fails the entry
 
 	Tenants tenantTable
 	seed    maphash.Seed
