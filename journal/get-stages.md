@@ -35,6 +35,18 @@ The slots that failed badly had another cause: a p99 of 50 to 150 ms, while the 
 | **Queues request no huge pages,** nor does a heap that has them | In traces, `madvise` waited up to 20 ms for the prefaulter, under the stream's mutex. | That wait is gone from the traces. No effect on p99 was shown. |
 | **Heap headroom** of 100% on control nodes in place of 150, and 60% on storage nodes in place of 100 | At equal work, the live heaps were 735 and 112 MB against 692 and 111 in 33871786. Headroom multiplies that difference, and the storage nodes' 30% probably came from a run with more writes. | With 60% and 50%, side by side: 2,178 to 1,588 MiB and 452 to 383, with no visible cost in CPU time. |
 
+With the generator corrected, two pairs of clusters then ran 7 slots of `writes` at 21,000/s over streams. The rows of a pair ran side by side.
+
+| | preload, s | slots that passed | get p99, ms: median, worst | put p99, median | operations per CPU-second, median |
+|---|--:|--:|---|--:|--:|
+| neither full rounds nor deferral | 38 | 3 | 10.4, 16.6 | 47 | 7,689 |
+| both | 23 | 6 | 9.5, 12.0 | 34 | 6,977 |
+| only full rounds | 35 | 2 | 11.9, 27.0 | 40 | 6,581 |
+| both | 30 | 1 | 11.5, 23.8 | 40 | 6,400 |
+
+So much of the regression in the passing rate was in the client. Full rounds buy latency for about 5% of the CPU time (the means). **Deferral shows no gain for gets,** and stays only for the preload, on the evidence of one pair.
+The same build passed 6 and 1 slots, so 21,000/s is at the limit.
+
 ## Together
 
 1cd8a207 on `writes`, one cluster for each column, with 9 slots in the order 12.5, 15.6, 19.5, 15.6, 19.5, 15.6, 19.5, 24.4 and 19.5 thousand a second. The first two columns ran side by side.
