@@ -1748,6 +1748,7 @@ components:
       required: [tenant_id, are_keys_removed, is_collection_paused]
       properties:
         tenant_id: {type: string}
+        tenant_name: {type: string, description: "Only from a POST that finds the tenant. Without it, the purge started earlier or the id is wrong."}
         are_keys_removed: {type: boolean, description: No index group has a key or history of the tenant. The next reconciliation collects its bodies.}
         is_collection_paused: {type: boolean}
     ReconcileResult:

@@ -20,6 +20,6 @@ The keys count as removed when the usage is complete and 0, and no range move ov
 
 **Limits.**
 
-- Tombstones hold only serial numbers. A wrong id whose low bits are those of another purged tenant is reported as purged.
-- After the purge of the later of two deleted tenants with one name, that name selects the earlier one.
+- Tombstones hold only serial numbers. A wrong id whose low bits are those of another purged tenant looks like a repetition, so the command then says that it started no purge.
+- The later of two deleted tenants with one name cannot be purged first. The first version allowed it, and a repeated script then purged the other one too.
 - The request is in neither the simulation nor the recorded fault tests, and no test runs it during a range move.

@@ -12,6 +12,8 @@ import (
 // Purge answers POST and GET /tenants/{id}/purge.
 type Purge struct {
 	TenantID string `json:"tenant_id"`
+	// TenantName is set if PurgeTenant has found the tenant. Without it, the purge started earlier or the id is wrong.
+	TenantName string `json:"tenant_name,omitempty"`
 	// AreKeysRemoved is set once no index group has a key or history of the tenant. The next reconciliation collects its bodies.
 	AreKeysRemoved     bool `json:"are_keys_removed"`
 	IsCollectionPaused bool `json:"is_collection_paused"`

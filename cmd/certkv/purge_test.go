@@ -33,12 +33,16 @@ func checkPurgeCommand(t *testing.T, sh shell) {
 	sh.requireFailure(1, "collection is paused", "tenant", "purge", purgedID)
 	sh.run("settings", "--pause-collection=false")
 
+	_, laterID := createTenant("purged")
+	sh.run("tenant", "delete", "purged")
+	sh.requireFailure(1, "would then select the tenant "+purgedID, "tenant", "purge", laterID)
+
 	successor, _ := createTenant("purged")
 	successor.run("put", "k", "kept")
 	require.Contains(t, sh.run("tenant", "purge", purgedID, "--wait"), "is purged")
 	waitUntil(t, "the status counts no copy", func() bool { return countLargeCopies() == 0 }) // No other reconciliation is due.
 	sh.requireFailure(3, "does not exist", "tenant", "restore", purgedID)
-	sh.run("tenant", "purge", purgedID)
+	require.Contains(t, sh.run("tenant", "purge", "f"+purgedID[1:]), "started no purge")
 	require.Equal(t, "kept", successor.run("get", "k"))
 	successor.run("delete", "k")
 }

@@ -38,7 +38,13 @@ func startPurge(c *call) (int, any, error) {
 	if c.state.Map.Settings.GetIsCollectionPaused() {
 		return 0, nil, root.Refuse(root.ReasonConflict, "collection is paused, so no tenant is purged; see `certkv settings`")
 	}
-	if c.state.Tenants.FindByID(tenantID).GetState() == wire.TenantState_TENANT_STATE_DELETED {
+	tenant := c.state.Tenants.FindByID(tenantID)
+	if tenant.GetState() == wire.TenantState_TENANT_STATE_DELETED {
+		for _, other := range c.state.Tenants.ListMonitored() {
+			if other.Name == tenant.Name && other.State == tenant.State && other.Id != tenantID && other.DeletedAtMs < tenant.DeletedAtMs {
+				return 0, nil, root.Refuse(root.ReasonConflict, "the name %q would then select the tenant %016x, which was deleted earlier; purge or restore that one first", tenant.Name, other.Id)
+			}
+		}
 		c.waitForConfirmation() // The state machine refuses the purge until a new leader's history is confirmed.
 		change := &root.SetTenantState{TenantId: tenantID, State: wire.TenantState_TENANT_STATE_PURGING, EndsRetention: true}
 		if err := c.propose(&root.Command{Kind: &root.Command_SetTenantState{SetTenantState: change}}); err != nil {
@@ -46,6 +52,9 @@ func startPurge(c *call) (int, any, error) {
 		}
 	}
 	purge, err := c.describePurge(tenantID)
+	if err == nil && tenant != nil {
+		purge.TenantName = tenant.Name
+	}
 	return http.StatusAccepted, purge, err
 }
 
