@@ -50,3 +50,39 @@ Wrong guesses: that the gateways' windows were too small for the distance, since
 ## The second run
 
 The question is the same, after the changes to repair, snapshots, slow leaders, stream credits and disk reads that the first run caused. The machines and the faults are the same too, and the rate is the full 64,000/s.
+
+e02f3aea ran for 33 minutes, which cost 78 core-hours. Hosts withheld 1 to 4% of a role's time, and at first 37% of one control machine's. The probe had a p50 of 9 to 11 ms and a p99 of 21 to 43 ms.
+**The cluster now survives, but misses the targets,** so the run at full size has to wait. `docs/scale.md` has the table. No answer was wrong, the recorded history kept every promise, and none of 774,578 calls of the Go clients failed.
+
+| | first run, 48,000/s | second run, 64,000/s |
+|---|---|---|
+| healthy after the start of everything | 7 minutes | 5.8 minutes |
+| refusals after the stalled group has resumed | 100 s | 5 s |
+| placement groups that the stall left degraded | 112, for minutes | 1, for under a minute |
+| largest storage node | 2.1 GB; three were killed | 0.97 GB |
+| repair under load | 250,000 bodies/s; no group finished | 500,000 bodies/s for 100 s, and then 110,000; 294 of 1,158 groups finished in 9 minutes |
+| the two index voters | not replaced after 20 minutes | replaced after 11 minutes, the last one without load |
+
+What the second run showed:
+
+- **The repair waited for one replica.** A leader had handed over as slow, and its successor was not the map's preferred leader. Storage nodes avoid only the preferred one, so they kept asking the new leader for lists.
+  It scanned 90,000 references/s at the floor of its budget and answered "busy", and callers wait for a busy node instead of asking the next. The other followers used a tenth of their cores.
+  Without load, the remaining 760 groups but 104 finished in under 5 minutes. The fix is that lists avoid the actual leader; it is not built.
+- **The scrub before a snapshot took 10 minutes on a loaded leader.** The 16 GB had arrived long before, at 56 MB/s at first, and the transfer resumed after a change of leader. The last 200 MB took 3 s.
+- **The leaders have no reserve.** Each used 1.6 to 2.1 of its 3 cores for 20,000 lookups/s, beside the tunnel. With its scrub, a fifth of the requests was refused for the repair's first 160 s.
+  The planned control node has 8 cores, and memory for its whole index; this cluster cannot have that, because of its disks.
+- A request costs about 350 µs at this density, twice as much as with 6 million keys. Two thirds of the lookups and half of the gets miss their caches, and the hourly audit always runs.
+
+## 10 billion keys on 1,000 storage nodes
+
+All of this is calculated from the figures above, for 75 index groups on 150 control nodes.
+
+| resource | at that size | verdict |
+|---|---|---|
+| a storage node's memory and start | 30 million bodies: 1.8 GB, 2.2 GB in a repair, and 14 s | within 4 GiB and the repair delay of 30 s |
+| a placement group, of 16,384 | 610,000 bodies, three times the measured size | Double the count twice. |
+| the hourly audit | two scans per reference are 15,000 references/s per replica | as measured, since a group keeps its size |
+| two bodies with one fingerprint | probability 4 × 10⁻⁵ | The members' digests detect it. |
+| routes and the map | 60 groups and 1,000 nodes have run (`route-table.md`) | 75 have not. |
+| reaching 75 groups from 15 | 8 billion keys at 55,000 keys/s: 40 hours | acceptable |
+| a backup | 155 days in one part, and every part lists all keys | **breaks** |
