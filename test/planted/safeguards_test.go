@@ -21,7 +21,7 @@ var removedSafeguards = []struct {
 		substitution{"edge/keycache/cache.go", "if ticket.sequence < current.repliedAt {", "if false {"},
 	},
 	{
-		"floor of an evicted key", "edge/keycache", "TestFreshItemIsNeverOlderThanAFinishedCall",
+		"floor of an evicted key", "edge/keycache", "TestReplyThatPrecedesAnEvictedOneIsNotFresh",
 		substitution{"edge/keycache/cache.go", "max(*evictedFloor, evicted.repliedAt)", "max(*evictedFloor, 0)"},
 	},
 	{

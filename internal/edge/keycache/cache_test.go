@@ -145,6 +145,17 @@ func TestFreshItemIsNeverOlderThanAFinishedCall(t *testing.T) {
 	require.Positive(t, hitCount)
 }
 
+func TestReplyThatPrecedesAnEvictedOneIsNotFresh(t *testing.T) {
+	cache := New(3 * entryOverheadBytes)
+	earlier := cache.IssueTicket(startTime)
+	cache.fillKey(testKey, &Item{Version: 2})
+	for _, name := range []string{"a", "b", "c"} {
+		cache.fillKey(Key{testKey.TenantID, name}, &Item{})
+	}
+	cache.RecordItem(testKey, readerID, earlier, &Item{Version: 1})
+	require.False(t, cache.isFreshAt(startTime))
+}
+
 func TestLargestTenantIsEvictedFirst(t *testing.T) {
 	const capacity = 100 * entryOverheadBytes
 	cache := New(capacity)
