@@ -74,7 +74,9 @@ func (s *scenario) upgradeNodes(binary string, roles []credentials.Role) {
 	s.startFeeds(s.listEndpoints(nil)) // The migration rewrites every head, which is no change.
 	s.t.Logf("a scrub starts with %d unmigrated keys", countUnmigratedKeys(s.GetStatus()))
 	s.requireEqualReplicas()
-	s.requireFullRepair() // It ends the moves, which delay the migration.
+	time.Sleep(faultDuration)
+	s.requireEqualReplicas() // This one covers the new level's entries under load and moves.
+	s.requireFullRepair()    // It ends the moves, which delay the migration.
 	s.WaitForStatus("the migration ends", func(status *admin.Status) error {
 		if keyCount := countUnmigratedKeys(status); keyCount > 0 {
 			return fmt.Errorf("unmigrated_key_count is %d", keyCount)
