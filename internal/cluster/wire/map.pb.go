@@ -723,6 +723,8 @@ type Settings struct {
 	RepairBytesPerSecond uint64 `protobuf:"varint,3,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
 	IsCollectionPaused   bool   `protobuf:"varint,4,opt,name=is_collection_paused,json=isCollectionPaused,proto3" json:"is_collection_paused,omitempty"`
 	TenantRetentionMs    uint64 `protobuf:"varint,5,opt,name=tenant_retention_ms,json=tenantRetentionMs,proto3" json:"tenant_retention_ms,omitempty"`
+	// From feature level 3 on; 0 disables the erasure of deleted data.
+	ErasurePeriodMs uint64 `protobuf:"varint,6,opt,name=erasure_period_ms,json=erasurePeriodMs,proto3" json:"erasure_period_ms,omitempty"`
 	// Every node supports this level, and it never decreases. See release.MaxFeatureLevel.
 	FeatureLevel  uint32 `protobuf:"varint,30,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -790,6 +792,13 @@ func (x *Settings) GetIsCollectionPaused() bool {
 func (x *Settings) GetTenantRetentionMs() uint64 {
 	if x != nil {
 		return x.TenantRetentionMs
+	}
+	return 0
+}
+
+func (x *Settings) GetErasurePeriodMs() uint64 {
+	if x != nil {
+		return x.ErasurePeriodMs
 	}
 	return 0
 }
@@ -1507,13 +1516,14 @@ const file_internal_cluster_wire_map_proto_rawDesc = "" +
 	"\x0emodified_epoch\x18\x0f \x01(\x04R\rmodifiedEpoch\"8\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x19\n" +
-	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"\xa4\x02\n" +
+	"\bgroup_id\x18\x02 \x01(\rR\agroupId\"\xd0\x02\n" +
 	"\bSettings\x12&\n" +
 	"\x0frepair_delay_ms\x18\x01 \x01(\x04R\rrepairDelayMs\x122\n" +
 	"\x15reconcile_interval_ms\x18\x02 \x01(\x04R\x13reconcileIntervalMs\x125\n" +
 	"\x17repair_bytes_per_second\x18\x03 \x01(\x04R\x14repairBytesPerSecond\x120\n" +
 	"\x14is_collection_paused\x18\x04 \x01(\bR\x12isCollectionPaused\x12.\n" +
-	"\x13tenant_retention_ms\x18\x05 \x01(\x04R\x11tenantRetentionMs\x12#\n" +
+	"\x13tenant_retention_ms\x18\x05 \x01(\x04R\x11tenantRetentionMs\x12*\n" +
+	"\x11erasure_period_ms\x18\x06 \x01(\x04R\x0ferasurePeriodMs\x12#\n" +
 	"\rfeature_level\x18\x1e \x01(\rR\ffeatureLevel\"V\n" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +

@@ -176,6 +176,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.RepairBytesPerSecond = m.RepairBytesPerSecond
 	r.IsCollectionPaused = m.IsCollectionPaused
 	r.TenantRetentionMs = m.TenantRetentionMs
+	r.ErasurePeriodMs = m.ErasurePeriodMs
 	r.FeatureLevel = m.FeatureLevel
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -676,6 +677,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.TenantRetentionMs != that.TenantRetentionMs {
+		return false
+	}
+	if this.ErasurePeriodMs != that.ErasurePeriodMs {
 		return false
 	}
 	if this.FeatureLevel != that.FeatureLevel {
@@ -1553,6 +1557,11 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.ErasurePeriodMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasurePeriodMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.TenantRetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantRetentionMs))
 		i--
@@ -2414,6 +2423,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.TenantRetentionMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantRetentionMs))
+	}
+	if m.ErasurePeriodMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasurePeriodMs))
 	}
 	if m.FeatureLevel != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
@@ -4214,6 +4226,25 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TenantRetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasurePeriodMs", wireType)
+			}
+			m.ErasurePeriodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasurePeriodMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7330,6 +7361,25 @@ func (m *Settings) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TenantRetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasurePeriodMs", wireType)
+			}
+			m.ErasurePeriodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasurePeriodMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -30,8 +30,12 @@ type RequestCounts struct {
 	ListCounts    []uint64               `protobuf:"varint,4,rep,packed,name=list_counts,json=listCounts,proto3" json:"list_counts,omitempty"`
 	ReceivedBytes []uint64               `protobuf:"varint,5,rep,packed,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	SentBytes     []uint64               `protobuf:"varint,6,rep,packed,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These need feature level 3. A column of zeros is empty. See metering.Counts.
+	FurtherReadKeyCounts    []uint64 `protobuf:"varint,7,rep,packed,name=further_read_key_counts,json=furtherReadKeyCounts,proto3" json:"further_read_key_counts,omitempty"`
+	FurtherWrittenKeyCounts []uint64 `protobuf:"varint,8,rep,packed,name=further_written_key_counts,json=furtherWrittenKeyCounts,proto3" json:"further_written_key_counts,omitempty"`
+	ByteHours               []uint64 `protobuf:"varint,9,rep,packed,name=byte_hours,json=byteHours,proto3" json:"byte_hours,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RequestCounts) Reset() {
@@ -102,6 +106,27 @@ func (x *RequestCounts) GetReceivedBytes() []uint64 {
 func (x *RequestCounts) GetSentBytes() []uint64 {
 	if x != nil {
 		return x.SentBytes
+	}
+	return nil
+}
+
+func (x *RequestCounts) GetFurtherReadKeyCounts() []uint64 {
+	if x != nil {
+		return x.FurtherReadKeyCounts
+	}
+	return nil
+}
+
+func (x *RequestCounts) GetFurtherWrittenKeyCounts() []uint64 {
+	if x != nil {
+		return x.FurtherWrittenKeyCounts
+	}
+	return nil
+}
+
+func (x *RequestCounts) GetByteHours() []uint64 {
+	if x != nil {
+		return x.ByteHours
 	}
 	return nil
 }
@@ -648,7 +673,7 @@ var File_internal_cluster_wire_metering_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_metering_proto_rawDesc = "" +
 	"\n" +
-	"$internal/cluster/wire/metering.proto\x12\x06certkv\"\xd9\x01\n" +
+	"$internal/cluster/wire/metering.proto\x12\x06certkv\"\xec\x02\n" +
 	"\rRequestCounts\x12\x1d\n" +
 	"\n" +
 	"tenant_ids\x18\x01 \x03(\x06R\ttenantIds\x12\x1f\n" +
@@ -659,7 +684,11 @@ const file_internal_cluster_wire_metering_proto_rawDesc = "" +
 	"listCounts\x12%\n" +
 	"\x0ereceived_bytes\x18\x05 \x03(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x06 \x03(\x04R\tsentBytes\"\xfd\x02\n" +
+	"sent_bytes\x18\x06 \x03(\x04R\tsentBytes\x125\n" +
+	"\x17further_read_key_counts\x18\a \x03(\x04R\x14furtherReadKeyCounts\x12;\n" +
+	"\x1afurther_written_key_counts\x18\b \x03(\x04R\x17furtherWrittenKeyCounts\x12\x1d\n" +
+	"\n" +
+	"byte_hours\x18\t \x03(\x04R\tbyteHours\"\xfd\x02\n" +
 	"\rRequestReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +

@@ -439,8 +439,11 @@ type GatewayStats struct {
 	ErrorsPerSecond float64                `protobuf:"fixed64,3,opt,name=errors_per_second,json=errorsPerSecond,proto3" json:"errors_per_second,omitempty"`
 	ReadP99Seconds  float64                `protobuf:"fixed64,4,opt,name=read_p99_seconds,json=readP99Seconds,proto3" json:"read_p99_seconds,omitempty"`
 	WriteP99Seconds float64                `protobuf:"fixed64,5,opt,name=write_p99_seconds,json=writeP99Seconds,proto3" json:"write_p99_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From feature level 3 on, for the last minute.
+	Refusals      []*TenantRefusals `protobuf:"bytes,6,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	HotKeys       []*HotKey         `protobuf:"bytes,7,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayStats) Reset() {
@@ -508,6 +511,134 @@ func (x *GatewayStats) GetWriteP99Seconds() float64 {
 	return 0
 }
 
+func (x *GatewayStats) GetRefusals() []*TenantRefusals {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *GatewayStats) GetHotKeys() []*HotKey {
+	if x != nil {
+		return x.HotKeys
+	}
+	return nil
+}
+
+type TenantRefusals struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"fixed64,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// By HTTP status.
+	Counts        map[uint32]uint64 `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantRefusals) Reset() {
+	*x = TenantRefusals{}
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantRefusals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantRefusals) ProtoMessage() {}
+
+func (x *TenantRefusals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantRefusals.ProtoReflect.Descriptor instead.
+func (*TenantRefusals) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TenantRefusals) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *TenantRefusals) GetCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+type HotKey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"fixed64,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Key      []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Estimated from a sample.
+	RequestCount  uint64 `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotKey) Reset() {
+	*x = HotKey{}
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotKey) ProtoMessage() {}
+
+func (x *HotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
+func (*HotKey) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HotKey) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *HotKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HotKey) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
 type LedGroup struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -521,7 +652,7 @@ type LedGroup struct {
 
 func (x *LedGroup) Reset() {
 	*x = LedGroup{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +664,7 @@ func (x *LedGroup) String() string {
 func (*LedGroup) ProtoMessage() {}
 
 func (x *LedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +677,7 @@ func (x *LedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedGroup.ProtoReflect.Descriptor instead.
 func (*LedGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedGroup) GetGroupId() uint32 {
@@ -583,7 +714,7 @@ type ControlStats struct {
 
 func (x *ControlStats) Reset() {
 	*x = ControlStats{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +726,7 @@ func (x *ControlStats) String() string {
 func (*ControlStats) ProtoMessage() {}
 
 func (x *ControlStats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +739,7 @@ func (x *ControlStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlStats.ProtoReflect.Descriptor instead.
 func (*ControlStats) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControlStats) GetLedGroups() []*LedGroup {
@@ -674,7 +805,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +817,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[7]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +830,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatRequest) GetIncarnation() uint64 {
@@ -848,7 +979,7 @@ type StoreCounts struct {
 
 func (x *StoreCounts) Reset() {
 	*x = StoreCounts{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +991,7 @@ func (x *StoreCounts) String() string {
 func (*StoreCounts) ProtoMessage() {}
 
 func (x *StoreCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[8]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1004,7 @@ func (x *StoreCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreCounts.ProtoReflect.Descriptor instead.
 func (*StoreCounts) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreCounts) GetNodeId() uint32 {
@@ -918,7 +1049,7 @@ type ReconcileOrder struct {
 
 func (x *ReconcileOrder) Reset() {
 	*x = ReconcileOrder{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1061,7 @@ func (x *ReconcileOrder) String() string {
 func (*ReconcileOrder) ProtoMessage() {}
 
 func (x *ReconcileOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[9]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1074,7 @@ func (x *ReconcileOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileOrder.ProtoReflect.Descriptor instead.
 func (*ReconcileOrder) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReconcileOrder) GetPrefix() uint32 {
@@ -1006,7 +1137,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1149,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[10]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1162,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeartbeatResponse) GetOrders() []*ReconcileOrder {
@@ -1102,7 +1233,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1245,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[11]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1258,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminRequest) GetMethod() string {
@@ -1203,7 +1334,7 @@ type VoterTime struct {
 
 func (x *VoterTime) Reset() {
 	*x = VoterTime{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1346,7 @@ func (x *VoterTime) String() string {
 func (*VoterTime) ProtoMessage() {}
 
 func (x *VoterTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1359,7 @@ func (x *VoterTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterTime.ProtoReflect.Descriptor instead.
 func (*VoterTime) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VoterTime) GetNodeId() uint32 {
@@ -1259,7 +1390,7 @@ type ProcessTime struct {
 
 func (x *ProcessTime) Reset() {
 	*x = ProcessTime{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1402,7 @@ func (x *ProcessTime) String() string {
 func (*ProcessTime) ProtoMessage() {}
 
 func (x *ProcessTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1415,7 @@ func (x *ProcessTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessTime.ProtoReflect.Descriptor instead.
 func (*ProcessTime) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProcessTime) GetProcessId() uint64 {
@@ -1322,7 +1453,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1465,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1478,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminResponse) GetStatus() uint32 {
@@ -1389,7 +1520,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1532,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_root_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_root_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1545,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_wire_root_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeclareLostRequest) GetGroupId() uint32 {
@@ -1481,13 +1612,25 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x0erepaired_bytes\x18\t \x01(\x04R\rrepairedBytes\x12)\n" +
 	"\x11file_check_lag_ms\x182 \x01(\rR\x0efileCheckLagMs\x12'\n" +
 	"\x0fdirectory_epoch\x18F \x01(\x04R\x0edirectoryEpoch\x12\x1b\n" +
-	"\tput_bytes\x18c \x01(\x04R\bputBytes\"\xe6\x01\n" +
+	"\tput_bytes\x18c \x01(\x04R\bputBytes\"\xc5\x02\n" +
 	"\fGatewayStats\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12*\n" +
 	"\x11errors_per_second\x18\x03 \x01(\x01R\x0ferrorsPerSecond\x12(\n" +
 	"\x10read_p99_seconds\x18\x04 \x01(\x01R\x0ereadP99Seconds\x12*\n" +
-	"\x11write_p99_seconds\x18\x05 \x01(\x01R\x0fwriteP99Seconds\"x\n" +
+	"\x11write_p99_seconds\x18\x05 \x01(\x01R\x0fwriteP99Seconds\x122\n" +
+	"\brefusals\x18\x06 \x03(\v2\x16.certkv.TenantRefusalsR\brefusals\x12)\n" +
+	"\bhot_keys\x18\a \x03(\v2\x0e.certkv.HotKeyR\ahotKeys\"\xa4\x01\n" +
+	"\x0eTenantRefusals\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12:\n" +
+	"\x06counts\x18\x02 \x03(\v2\".certkv.TenantRefusals.CountsEntryR\x06counts\x1a9\n" +
+	"\vCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\\\n" +
+	"\x06HotKey\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x06R\btenantId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12#\n" +
+	"\rrequest_count\x18\x03 \x01(\x04R\frequestCount\"x\n" +
 	"\bLedGroup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12'\n" +
 	"\x0fconverged_epoch\x18\x02 \x01(\x04R\x0econvergedEpoch\x12(\n" +
@@ -1586,52 +1729,58 @@ func file_internal_cluster_wire_root_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_root_proto_rawDescData
 }
 
-var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_cluster_wire_root_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_wire_root_proto_goTypes = []any{
 	(*RegisterRequest)(nil),    // 0: certkv.RegisterRequest
 	(*RegisterResponse)(nil),   // 1: certkv.RegisterResponse
 	(*ReconcileReport)(nil),    // 2: certkv.ReconcileReport
 	(*StorageStats)(nil),       // 3: certkv.StorageStats
 	(*GatewayStats)(nil),       // 4: certkv.GatewayStats
-	(*LedGroup)(nil),           // 5: certkv.LedGroup
-	(*ControlStats)(nil),       // 6: certkv.ControlStats
-	(*HeartbeatRequest)(nil),   // 7: certkv.HeartbeatRequest
-	(*StoreCounts)(nil),        // 8: certkv.StoreCounts
-	(*ReconcileOrder)(nil),     // 9: certkv.ReconcileOrder
-	(*HeartbeatResponse)(nil),  // 10: certkv.HeartbeatResponse
-	(*AdminRequest)(nil),       // 11: certkv.AdminRequest
-	(*VoterTime)(nil),          // 12: certkv.VoterTime
-	(*ProcessTime)(nil),        // 13: certkv.ProcessTime
-	(*AdminResponse)(nil),      // 14: certkv.AdminResponse
-	(*DeclareLostRequest)(nil), // 15: certkv.DeclareLostRequest
-	nil,                        // 16: certkv.ControlStats.RefusedReplicaIdsEntry
-	nil,                        // 17: certkv.HeartbeatRequest.UnregisteredWritersEntry
-	nil,                        // 18: certkv.HeartbeatRequest.RepeatedWritersEntry
-	(*HistoryPoint)(nil),       // 19: certkv.HistoryPoint
+	(*TenantRefusals)(nil),     // 5: certkv.TenantRefusals
+	(*HotKey)(nil),             // 6: certkv.HotKey
+	(*LedGroup)(nil),           // 7: certkv.LedGroup
+	(*ControlStats)(nil),       // 8: certkv.ControlStats
+	(*HeartbeatRequest)(nil),   // 9: certkv.HeartbeatRequest
+	(*StoreCounts)(nil),        // 10: certkv.StoreCounts
+	(*ReconcileOrder)(nil),     // 11: certkv.ReconcileOrder
+	(*HeartbeatResponse)(nil),  // 12: certkv.HeartbeatResponse
+	(*AdminRequest)(nil),       // 13: certkv.AdminRequest
+	(*VoterTime)(nil),          // 14: certkv.VoterTime
+	(*ProcessTime)(nil),        // 15: certkv.ProcessTime
+	(*AdminResponse)(nil),      // 16: certkv.AdminResponse
+	(*DeclareLostRequest)(nil), // 17: certkv.DeclareLostRequest
+	nil,                        // 18: certkv.TenantRefusals.CountsEntry
+	nil,                        // 19: certkv.ControlStats.RefusedReplicaIdsEntry
+	nil,                        // 20: certkv.HeartbeatRequest.UnregisteredWritersEntry
+	nil,                        // 21: certkv.HeartbeatRequest.RepeatedWritersEntry
+	(*HistoryPoint)(nil),       // 22: certkv.HistoryPoint
 }
 var file_internal_cluster_wire_root_proto_depIdxs = []int32{
-	19, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
-	5,  // 1: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
-	16, // 2: certkv.ControlStats.refused_replica_ids:type_name -> certkv.ControlStats.RefusedReplicaIdsEntry
-	3,  // 3: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
-	4,  // 4: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
-	2,  // 5: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
-	6,  // 6: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
-	19, // 7: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
-	8,  // 8: certkv.HeartbeatRequest.store_counts:type_name -> certkv.StoreCounts
-	19, // 9: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
-	17, // 10: certkv.HeartbeatRequest.unregistered_writers:type_name -> certkv.HeartbeatRequest.UnregisteredWritersEntry
-	18, // 11: certkv.HeartbeatRequest.repeated_writers:type_name -> certkv.HeartbeatRequest.RepeatedWritersEntry
-	9,  // 12: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
-	13, // 13: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
-	12, // 14: certkv.AdminRequest.voter_deadlines:type_name -> certkv.VoterTime
-	13, // 15: certkv.VoterTime.time:type_name -> certkv.ProcessTime
-	13, // 16: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 0: certkv.RegisterRequest.history_point:type_name -> certkv.HistoryPoint
+	5,  // 1: certkv.GatewayStats.refusals:type_name -> certkv.TenantRefusals
+	6,  // 2: certkv.GatewayStats.hot_keys:type_name -> certkv.HotKey
+	18, // 3: certkv.TenantRefusals.counts:type_name -> certkv.TenantRefusals.CountsEntry
+	7,  // 4: certkv.ControlStats.led_groups:type_name -> certkv.LedGroup
+	19, // 5: certkv.ControlStats.refused_replica_ids:type_name -> certkv.ControlStats.RefusedReplicaIdsEntry
+	3,  // 6: certkv.HeartbeatRequest.storage:type_name -> certkv.StorageStats
+	4,  // 7: certkv.HeartbeatRequest.gateway:type_name -> certkv.GatewayStats
+	2,  // 8: certkv.HeartbeatRequest.reports:type_name -> certkv.ReconcileReport
+	8,  // 9: certkv.HeartbeatRequest.control:type_name -> certkv.ControlStats
+	22, // 10: certkv.HeartbeatRequest.history_point:type_name -> certkv.HistoryPoint
+	10, // 11: certkv.HeartbeatRequest.store_counts:type_name -> certkv.StoreCounts
+	22, // 12: certkv.HeartbeatRequest.inventory_point:type_name -> certkv.HistoryPoint
+	20, // 13: certkv.HeartbeatRequest.unregistered_writers:type_name -> certkv.HeartbeatRequest.UnregisteredWritersEntry
+	21, // 14: certkv.HeartbeatRequest.repeated_writers:type_name -> certkv.HeartbeatRequest.RepeatedWritersEntry
+	11, // 15: certkv.HeartbeatResponse.orders:type_name -> certkv.ReconcileOrder
+	15, // 16: certkv.AdminRequest.deadline:type_name -> certkv.ProcessTime
+	14, // 17: certkv.AdminRequest.voter_deadlines:type_name -> certkv.VoterTime
+	15, // 18: certkv.VoterTime.time:type_name -> certkv.ProcessTime
+	15, // 19: certkv.AdminResponse.time:type_name -> certkv.ProcessTime
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_root_proto_init() }
@@ -1647,7 +1796,7 @@ func file_internal_cluster_wire_root_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_root_proto_rawDesc), len(file_internal_cluster_wire_root_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1898,8 +1898,10 @@ type UpdateSettings struct {
 	RepairBytesPerSecond *uint64                `protobuf:"varint,3,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3,oneof" json:"repair_bytes_per_second,omitempty"`
 	IsCollectionPaused   *bool                  `protobuf:"varint,4,opt,name=is_collection_paused,json=isCollectionPaused,proto3,oneof" json:"is_collection_paused,omitempty"`
 	TenantRetentionMs    *uint64                `protobuf:"varint,5,opt,name=tenant_retention_ms,json=tenantRetentionMs,proto3,oneof" json:"tenant_retention_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From feature level 3 on.
+	ErasurePeriodMs *uint64 `protobuf:"varint,6,opt,name=erasure_period_ms,json=erasurePeriodMs,proto3,oneof" json:"erasure_period_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateSettings) Reset() {
@@ -1963,6 +1965,13 @@ func (x *UpdateSettings) GetIsCollectionPaused() bool {
 func (x *UpdateSettings) GetTenantRetentionMs() uint64 {
 	if x != nil && x.TenantRetentionMs != nil {
 		return *x.TenantRetentionMs
+	}
+	return 0
+}
+
+func (x *UpdateSettings) GetErasurePeriodMs() uint64 {
+	if x != nil && x.ErasurePeriodMs != nil {
+		return *x.ErasurePeriodMs
 	}
 	return 0
 }
@@ -2980,7 +2989,7 @@ func (x *ReportID) GetProcessStart() *wire.ProcessStart {
 	return nil
 }
 
-// The sum of several reports. It is refused if any of them has been added before.
+// The sum of several reports. It is refused if any of them has been added before. One without reports adds byte-hours.
 type AddRequestCounts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReportIds     []*ReportID            `protobuf:"bytes,1,rep,name=report_ids,json=reportIds,proto3" json:"report_ids,omitempty"`
@@ -3265,18 +3274,20 @@ const file_internal_control_root_state_proto_rawDesc = "" +
 	"\fPublishFloor\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\x1b\n" +
-	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"\x99\x03\n" +
+	"\tgroup_ids\x18\x02 \x03(\rR\bgroupIds\"\xe0\x03\n" +
 	"\x0eUpdateSettings\x12+\n" +
 	"\x0frepair_delay_ms\x18\x01 \x01(\x04H\x00R\rrepairDelayMs\x88\x01\x01\x127\n" +
 	"\x15reconcile_interval_ms\x18\x02 \x01(\x04H\x01R\x13reconcileIntervalMs\x88\x01\x01\x12:\n" +
 	"\x17repair_bytes_per_second\x18\x03 \x01(\x04H\x02R\x14repairBytesPerSecond\x88\x01\x01\x125\n" +
 	"\x14is_collection_paused\x18\x04 \x01(\bH\x03R\x12isCollectionPaused\x88\x01\x01\x123\n" +
-	"\x13tenant_retention_ms\x18\x05 \x01(\x04H\x04R\x11tenantRetentionMs\x88\x01\x01B\x12\n" +
+	"\x13tenant_retention_ms\x18\x05 \x01(\x04H\x04R\x11tenantRetentionMs\x88\x01\x01\x12/\n" +
+	"\x11erasure_period_ms\x18\x06 \x01(\x04H\x05R\x0ferasurePeriodMs\x88\x01\x01B\x12\n" +
 	"\x10_repair_delay_msB\x18\n" +
 	"\x16_reconcile_interval_msB\x1a\n" +
 	"\x18_repair_bytes_per_secondB\x17\n" +
 	"\x15_is_collection_pausedB\x16\n" +
-	"\x14_tenant_retention_ms\"c\n" +
+	"\x14_tenant_retention_msB\x14\n" +
+	"\x12_erasure_period_ms\"c\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x18\n" +
