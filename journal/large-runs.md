@@ -73,6 +73,18 @@ What the second run showed:
   The planned control node has 8 cores, and memory for its whole index; this cluster cannot have that, because of its disks.
 - A request costs about 350 µs at this density, twice as much as with 6 million keys. Two thirds of the lookups and half of the gets miss their caches, and the hourly audit always runs.
 
+## The third run
+
+The question is the same once more, because the run at full size depends on it. Two things change. The root leader now names the actual index leaders in its heartbeat responses, and shared scans avoid those.
+Control machines get 6 cores and 24 GiB, which is nearer to the planned node. It counts as survived if no answer is wrong, no call of a retrying client fails, and the repair finishes under load.
+
+| way to keep scans off a leader | verdict (reasoned; only the last was built) |
+|---|---|
+| Ask the next replica after "busy" | All replicas are busy in a repair, so the members would stop sharing scans, and the leader would get its share anyway. |
+| A leader refuses scans | In a small cluster every node leads some group, so the request needs a second form that it must not refuse. |
+| Each response says whether its sender leads | Every storage node would first need one of the leader's slow scans. |
+| **The heartbeat response names the leaders** | All members have the same list within a second, and a wrong one costs only time. |
+
 ## 10 billion keys on 1,000 storage nodes
 
 All of this is calculated from the figures above, for 75 index groups on 150 control nodes.

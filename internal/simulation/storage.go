@@ -115,7 +115,7 @@ func (s *storageProcess) sendHeartbeats() {
 		if response, err := s.sendHeartbeat(request); response.GetMustRegister() {
 			s.registerAndPin()
 		} else if err == nil {
-			s.service.Reconciler.ApplyHeartbeat(request, response.Orders)
+			s.service.Reconciler.ApplyHeartbeat(request, response)
 		}
 		s.passDue.notify()
 		if s.waitForSignal(&s.heartbeatDue, max(next.Sub(s.Now()), 0)) {

@@ -399,7 +399,7 @@ func (n *testNode) storeItem(item *wire.StoreItem, data []byte) wire.StoreStatus
 func (n *testNode) exchangeHeartbeat(orders ...*wire.ReconcileOrder) *wire.HeartbeatRequest {
 	request := &wire.HeartbeatRequest{}
 	n.Reconciler.FillHeartbeat(request)
-	n.Reconciler.ApplyHeartbeat(request, orders)
+	n.Reconciler.ApplyHeartbeat(request, &wire.HeartbeatResponse{Orders: orders})
 	return request
 }
 

@@ -110,7 +110,7 @@ func (p *process) exchangeHeartbeat(ctx context.Context, stats *segment.Stats) {
 			p.Logger.Warn("cannot register again", "error", err)
 		}
 	default:
-		reconciler.ApplyHeartbeat(request, response.Orders)
+		reconciler.ApplyHeartbeat(request, response)
 	}
 	if reconciler.HasOrders() {
 		p.passSignal.Notify()

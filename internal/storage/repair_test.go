@@ -345,7 +345,7 @@ func TestReportIsSentUntilDeliveredAndRepeatedIfTheOrderStays(t *testing.T) {
 	inflight := &wire.HeartbeatRequest{}
 	node.Reconciler.FillHeartbeat(inflight)
 	node.runDueBatches()
-	node.Reconciler.ApplyHeartbeat(inflight, orders)
+	node.Reconciler.ApplyHeartbeat(inflight, &wire.HeartbeatResponse{Orders: orders})
 	node.Reconciler.FillHeartbeat(&wire.HeartbeatRequest{}) // lost
 	c.now = c.now.Add(time.Minute)
 	require.Zero(t, node.runDueBatches())
@@ -376,7 +376,7 @@ func TestRestorePullsOneBodyOrReportsDamage(t *testing.T) {
 	node.Reconciler.FillHeartbeat(inflight)
 	require.Equal(t, []uint32{c.current.PlacementGroups[0].Prefix}, inflight.DamagedPrefixes)
 	restoreLost()
-	node.Reconciler.ApplyHeartbeat(inflight, nil)
+	node.Reconciler.ApplyHeartbeat(inflight, &wire.HeartbeatResponse{})
 	require.Len(t, node.exchangeHeartbeat().DamagedPrefixes, 1, "damage found during a heartbeat goes with the next one")
 	require.Empty(t, node.exchangeHeartbeat().DamagedPrefixes)
 }

@@ -1131,8 +1131,10 @@ type HeartbeatResponse struct {
 	// The node's damage reports may be only in the leader's memory. It keeps them, and repeats them if term_id changes.
 	IsDamageUncommitted bool   `protobuf:"varint,51,opt,name=is_damage_uncommitted,json=isDamageUncommitted,proto3" json:"is_damage_uncommitted,omitempty"`
 	TermId              uint64 `protobuf:"fixed64,52,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With orders: the nodes that lead an index group by their last heartbeats. Reference scans avoid them.
+	LeaderNodeIds []uint32 `protobuf:"varint,53,rep,packed,name=leader_node_ids,json=leaderNodeIds,proto3" json:"leader_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1205,6 +1207,13 @@ func (x *HeartbeatResponse) GetTermId() uint64 {
 		return x.TermId
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetLeaderNodeIds() []uint32 {
+	if x != nil {
+		return x.LeaderNodeIds
+	}
+	return nil
 }
 
 // A request of the admin API, which a gateway forwards. The control node checks the token.
@@ -1680,14 +1689,15 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x1b\n" +
 	"\tis_shared\x18\x04 \x01(\bR\bisShared\x12#\n" +
 	"\ris_collection\x18P \x01(\bR\fisCollection\x12!\n" +
-	"\frecent_floor\x18\x05 \x01(\x04R\vrecentFloor\"\xe8\x01\n" +
+	"\frecent_floor\x18\x05 \x01(\x04R\vrecentFloor\"\x90\x02\n" +
 	"\x11HeartbeatResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.certkv.ReconcileOrderR\x06orders\x12#\n" +
 	"\rmust_register\x18\x02 \x01(\bR\fmustRegister\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12\x14\n" +
 	"\x05nonce\x182 \x01(\x06R\x05nonce\x122\n" +
 	"\x15is_damage_uncommitted\x183 \x01(\bR\x13isDamageUncommitted\x12\x17\n" +
-	"\aterm_id\x184 \x01(\x06R\x06termId\"\xb0\x02\n" +
+	"\aterm_id\x184 \x01(\x06R\x06termId\x12&\n" +
+	"\x0fleader_node_ids\x185 \x03(\rR\rleaderNodeIds\"\xb0\x02\n" +
 	"\fAdminRequest\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +

@@ -1,8 +1,10 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -169,8 +171,21 @@ func (s *Scheduler) HandleHeartbeat(state *root.State, nodeID uint32, request *w
 	for _, report := range request.Reports {
 		s.observeReport(node, report)
 	}
-	response.Orders = s.listOrders(node)
+	if response.Orders = s.listOrders(node); len(response.Orders) > 0 {
+		response.LeaderNodeIds = s.listIndexLeaders()
+	}
 	return response
+}
+
+// listIndexLeaders returns the nodes that report leading an index group. After a handover, they differ from the map's preferred leaders.
+func (s *Scheduler) listIndexLeaders() (nodeIDs []uint32) {
+	isIndexGroup := func(group *wire.LedGroup) bool { return group.GroupId != clustermap.RootGroupID }
+	for _, node := range s.nodes {
+		if slices.ContainsFunc(node.control.GetLedGroups(), isIndexGroup) {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	return nodeIDs
 }
 
 // GetContactTimes returns since when a node of state counts as silent, and its last heartbeat in this term, if any.

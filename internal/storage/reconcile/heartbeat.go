@@ -65,7 +65,7 @@ func (r *Reconciler) FillHeartbeat(request *wire.HeartbeatRequest) {
 }
 
 // ApplyHeartbeat records that the root group accepted request, and replaces the orders by those of its response.
-func (r *Reconciler) ApplyHeartbeat(request *wire.HeartbeatRequest, orders []*wire.ReconcileOrder) {
+func (r *Reconciler) ApplyHeartbeat(request *wire.HeartbeatRequest, response *wire.HeartbeatResponse) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.outbox.reports = slices.DeleteFunc(r.outbox.reports, func(report *wire.ReconcileReport) bool {
@@ -76,5 +76,6 @@ func (r *Reconciler) ApplyHeartbeat(request *wire.HeartbeatRequest, orders []*wi
 			delete(r.outbox.damaged, prefix)
 		}
 	}
-	r.replaceOrders(orders)
+	r.leaderNodeIDs = response.LeaderNodeIds
+	r.replaceOrders(response.Orders)
 }

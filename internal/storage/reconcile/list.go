@@ -90,10 +90,7 @@ func (r *Reconciler) listReferences(ctx context.Context, passes []*pass, query l
 	for index, current := range passes {
 		lists[index].pass = current
 	}
-	selector := &replicaSelector{rotation: r.drawRotation(), isShared: query.minSharedFloor != 0, excluded: excluded, answered: replicaSet{}}
-	if selector.isShared {
-		selector.rotation = getSharedRotation(passes)
-	}
+	selector := r.newSelector(passes, query, excluded)
 	timeout := r.getListTimeout(passes)
 	for relistCount := 0; ; relistCount++ {
 		var prefixes []body.Prefix

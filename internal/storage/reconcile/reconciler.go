@@ -90,6 +90,8 @@ type Reconciler struct {
 	outbox      outbox
 	restores    restoreQueue
 	drops       dropProgress
+	// leaderNodeIDs is from the last heartbeat's response.
+	leaderNodeIDs []uint32
 }
 
 // New returns a Reconciler without orders. Before it runs, config.Pins must pin every body at the

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -26,9 +25,22 @@ func (s replicaSet) findAbsentGroup(current *clustermap.Map) uint32 {
 // replicaSelector chooses the replicas of one listReferences call.
 type replicaSelector struct {
 	rotation uint32 // spreads the scans over the replicas
-	isShared bool   // all members must choose the same replicas
-	excluded replicaSet
-	answered replicaSet
+	// avoidedNodeIDs are asked only after the other nodes that are up.
+	avoidedNodeIDs []uint32
+	excluded       replicaSet
+	answered       replicaSet
+}
+
+// newSelector returns the selector for query. All members must choose the same replicas for a shared scan. It avoids the
+// leaders, whose scans yield to their lookups, so that one of them would set the rate of the whole repair.
+func (r *Reconciler) newSelector(passes []*pass, query listQuery, excluded replicaSet) *replicaSelector {
+	selector := &replicaSelector{rotation: r.drawRotation(), excluded: excluded, answered: replicaSet{}}
+	if query.minSharedFloor != 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		selector.rotation, selector.avoidedNodeIDs = getSharedRotation(passes), r.leaderNodeIDs
+	}
+	return selector
 }
 
 // drawRotation returns the next number of a deterministic sequence that differs by node.
@@ -39,25 +51,11 @@ func (r *Reconciler) drawRotation() uint32 {
 // listCandidates returns the nodes to ask for groupID, in order. Those that have answered come first, which
 // leaves the others for a second list. Those that are down come last.
 func (s *replicaSelector) listCandidates(current *clustermap.Map, groupID uint32) []uint32 {
-	answered := s.answered[groupID]
-	others := current.OrderReplicaNodes(groupID, s.rotation+groupID, slices.Concat(answered, s.excluded[groupID])...)
-	if s.isShared {
-		slices.SortStableFunc(others, func(a, b uint32) int { return cmp.Compare(rankScanNode(current, a), rankScanNode(current, b)) })
+	listOthers := func(omitted []uint32) []uint32 {
+		return current.OrderReplicaNodes(groupID, s.rotation+groupID, slices.Concat(s.answered[groupID], s.excluded[groupID], omitted)...)
 	}
-	return slices.Concat(answered, others)
-}
-
-// rankScanNode is lowest for the nodes that are up and lead no index group, and so serve no lookups.
-func rankScanNode(current *clustermap.Map, nodeID uint32) int {
-	if !current.IsUp(nodeID) {
-		return 2
-	}
-	for _, group := range current.Groups {
-		if group.PreferredLeader == nodeID && group.Id != clustermap.RootGroupID {
-			return 1
-		}
-	}
-	return 0
+	preferred := slices.DeleteFunc(listOthers(s.avoidedNodeIDs), func(nodeID uint32) bool { return !current.IsUp(nodeID) })
+	return slices.Concat(s.answered[groupID], preferred, listOthers(preferred))
 }
 
 func (s *replicaSelector) recordAnswer(groupID, nodeID uint32) {
