@@ -77,4 +77,15 @@ An edge process never passes a preflight without a token: a page could then send
 
 ## Left open
 
-Expiry follows the gateway's wall clock, not group time, so a gateway whose clock is behind accepts a token for that much longer. The simulation has no scoped tokens.
+The simulation has no scoped tokens.
+
+## Which clock ends a token
+
+Expiry first followed the gateway's wall clock, so a gateway whose clock was behind accepted a token for that much longer. The options were reasoned, and only the last was built.
+
+| option | verdict |
+|---|---|
+| The index leader checks the expiry | Every lookup and command would carry it, and a token's creation reaches no leader. |
+| Group time alone | It would also serve a gateway that is ahead. But a correction of control clocks that were behind counts only after 10 minutes, and tokens would last that much longer. |
+| The last sample of any group | A leader without a quorum's clocks reports its committed time, and a group without a range follows any step. |
+| **The latest of the wall clock and the recent samples of the groups with a range** | One atomic load per request. A gateway that is ahead still ends tokens early, and gives its own a late `expires_at`. |

@@ -37,6 +37,8 @@ type Router struct {
 	StorageNodeID uint32
 	// Pauses is consulted on a gateway, which passes it the times in the replies of control nodes.
 	Pauses clocks.PauseDetector
+	// Time decides the expiry of scoped tokens on a gateway.
+	Time clocks.ClusterTime
 
 	heartbeats           heartbeatSession
 	lacksRootContact     atomic.Bool

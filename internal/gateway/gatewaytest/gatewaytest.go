@@ -30,6 +30,9 @@ var Tenants = [...]string{"first", "second"}
 // ReadOnlyToken belongs to the first tenant.
 const ReadOnlyToken = "read-only"
 
+// ClockLead is how far the index group's time is ahead of the gateway's clock.
+const ClockLead = time.Hour
+
 // Only these keys have a body: Value on a storage node, and SmallValue in the index leader's cache.
 const (
 	ValueKey      = "with-value"
@@ -53,6 +56,9 @@ func Start(t testing.TB) *gateway.Gateway {
 	wire.WatchTenants.Handle(server, watchTenants)
 	wire.Lookup.Handle(server, lookUpHeads)
 	wire.FetchBodies.Handle(server, fetchValue)
+	wire.Commit.Handle(server, func(context.Context, *rpc.Incoming, *wire.CommitRequest) (*wire.CommitResponse, error) {
+		return &wire.CommitResponse{TimeMs: time.Now().Add(ClockLead).UnixMilli()}, nil
+	})
 	server.Serve()
 	t.Cleanup(server.Close)
 

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"net/http"
-	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -43,8 +42,11 @@ func serveCreateToken(exchange *httpserver.Exchange, operation *gateway.Operatio
 	if err := json.Unmarshal(content, &request, json.RejectUnknownMembers(true)); err != nil {
 		return apierror.Invalidf("body_invalid", `expected {"key" or "prefix", "operations", "ttl", "max_bytes"}: %.200s`, err.Error())
 	}
-	scope, err := request.buildScope(time.Now())
+	scope, err := request.buildScope()
 	if err != nil {
+		return err
+	}
+	if scope.ExpiresAt, err = operation.ComputeTokenExpiry(request.TTLSeconds); err != nil {
 		return err
 	}
 	token, err := operation.IssueScopedToken(scope)
@@ -54,7 +56,7 @@ func serveCreateToken(exchange *httpserver.Exchange, operation *gateway.Operatio
 	return httpio.WriteJSON(exchange, http.StatusOK, map[string]any{"token": token, "expires_at": scope.ExpiresAt})
 }
 
-func (r *tokenRequest) buildScope(now time.Time) (*clustermap.Scope, error) {
+func (r *tokenRequest) buildScope() (*clustermap.Scope, error) {
 	switch {
 	case (r.Key == nil) == (r.Prefix == nil):
 		return nil, apierror.Invalidf("body_invalid", "the request needs exactly one of key and prefix; an empty prefix covers all keys")
@@ -65,10 +67,7 @@ func (r *tokenRequest) buildScope(now time.Time) (*clustermap.Scope, error) {
 	case r.MaxBytes < 1:
 		return nil, apierror.Invalidf("max_bytes_invalid", "max_bytes is %d; expected 1 or more", r.MaxBytes)
 	}
-	scope := &clustermap.Scope{
-		Key: *cmp.Or(r.Key, r.Prefix), IsPrefix: r.Prefix != nil, MaxValueBytes: min(r.MaxBytes, body.MaxSize),
-		ExpiresAt: now.Add(time.Second-1).Unix() + r.TTLSeconds,
-	}
+	scope := &clustermap.Scope{Key: *cmp.Or(r.Key, r.Prefix), IsPrefix: r.Prefix != nil, MaxValueBytes: min(r.MaxBytes, body.MaxSize)}
 	for _, name := range r.Operations {
 		action, isKnown := inflight.ActionsByName[name]
 		if !isKnown {

@@ -63,8 +63,9 @@ func (c *Client) FetchTimeRange(task *eventloop.Task, groupID uint32, deadline t
 // RefreshClocks requests a sample from each index group that has not answered recently. It does not block.
 func (c *Client) RefreshClocks() {
 	now := time.Now()
+	isTimeDue := c.Router.Time.IsSampleDue(now)
 	for _, groupID := range c.Maps.Get().ListIndexGroups() {
-		if c.groupTimes.IsSampleDue(groupID, now) {
+		if isTimeDue || c.groupTimes.IsSampleDue(groupID, now) {
 			c.sampleGroupTime(groupID)
 		}
 	}
@@ -87,6 +88,10 @@ func (c *Client) sampleGroupTime(groupID uint32) {
 			return
 		}
 		c.pauseChecks.recordRule(groupID, response.PauseCheckRule)
+		// A group without a range accepts any step of its voters' clocks.
+		if slices.ContainsFunc(c.Maps.Get().Routes, func(route *wire.Route) bool { return route.GroupId == groupID }) {
+			c.Router.Time.RecordSample(response.TimeMs, response.LatestTimeMs, sentAt, time.Now())
+		}
 	})
 }
 

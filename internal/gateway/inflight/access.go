@@ -53,7 +53,13 @@ func (r *Request) restrictGrant(parent clustermap.Grant, now time.Time) (_ clust
 			return clustermap.Grant{}, err
 		}
 	}
-	return r.admitter.Directory.RestrictGrant(parent, r.scopedToken, now)
+	if parent, err = r.admitter.Directory.RestrictGrant(parent, r.scopedToken); err == nil {
+		err = r.checkTokenExpiry(now)
+	}
+	if err != nil {
+		return clustermap.Grant{}, err
+	}
+	return parent, nil
 }
 
 func newTenantTokenError(grant clustermap.Grant) error {
@@ -109,14 +115,6 @@ func (r *Request) SelectTenantByName(name []byte) (clustermap.Account, error) {
 	return r.grant.Tenant, nil
 }
 
-// LimitToTokenLifetime returns instant, or the expiry of the request's scoped token if that is earlier.
-func (r *Request) LimitToTokenLifetime(instant time.Time) time.Time {
-	if scope := r.grant.Scope; scope != nil && instant.Unix() >= scope.ExpiresAt {
-		return time.Unix(scope.ExpiresAt, 0)
-	}
-	return instant
-}
-
 // IsOriginAllowed reports whether pages of origin may use the token's tenant. Without an accepted token, it reports whether
 // they may use any tenant.
 func (r *Request) IsOriginAllowed(origin []byte) bool {
@@ -150,16 +148,17 @@ type SharedGrant struct {
 	grant          clustermap.Grant
 	adminTokenID   string
 	callerDeadline time.Time
+	tokenEnd       time.Time
 }
 
 // ShareGrant follows Authenticate. An admin's grant names the tenant for which it acts.
 func (r *Request) ShareGrant(grant clustermap.Grant) *SharedGrant {
-	return &SharedGrant{grant, r.adminTokenID, r.callerDeadline}
+	return &SharedGrant{grant, r.adminTokenID, r.callerDeadline, r.tokenEnd}
 }
 
 // AcceptGrant is Authenticate for an operation of a batch.
 func (r *Request) AcceptGrant(shared *SharedGrant) (clustermap.Grant, error) {
-	r.grant, r.isAuthenticated, r.adminTokenID = shared.grant, true, shared.adminTokenID
+	r.grant, r.isAuthenticated, r.adminTokenID, r.tokenEnd = shared.grant, true, shared.adminTokenID, shared.tokenEnd
 	r.limitCallerDeadline(shared.callerDeadline)
 	return shared.grant, r.ConfirmValidity()
 }

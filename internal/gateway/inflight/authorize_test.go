@@ -59,6 +59,22 @@ func TestKnownTokenIsCheckedWithoutAnAllocation(t *testing.T) {
 	}
 }
 
+func TestScopedTokenEndsByGroupTimeIfTheGatewayIsBehind(t *testing.T) {
+	c := newAccessChecker(t)
+	checkNewToken := func(expiresAt int64) error {
+		require.NoError(t, c.checkRead([]byte(gatewaytest.Tenants[0])))
+		token, err := c.operation.IssueScopedToken(&clustermap.Scope{IsPrefix: true, Actions: inflight.ActionRead, ExpiresAt: expiresAt})
+		require.NoError(t, err)
+		return c.checkRead([]byte(token))
+	}
+	require.ErrorContains(t, checkNewToken(time.Now().Add(gatewaytest.ClockLead/2).Unix()), "the scoped token expired")
+	expiresAt, err := c.operation.ComputeTokenExpiry(600)
+	require.NoError(t, err)
+	require.NoError(t, checkNewToken(expiresAt))
+	end := c.operation.LimitToTokenLifetime(time.Now().Add(time.Hour))
+	require.WithinDuration(t, time.Now().Add(600*time.Second), end, time.Minute)
+}
+
 func BenchmarkTokenCheck(b *testing.B) {
 	c := newAccessChecker(b)
 	scoped := c.issueTokens(b, 200_000)

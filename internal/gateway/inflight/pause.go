@@ -58,14 +58,22 @@ func (r *Request) confirmNoPauseAt(local bootclock.Reading) error {
 		case isConclusive:
 			return nil
 		}
-		if r.admitter.sampleClocks != nil {
-			r.admitter.samplingLimit.Do(r.admitter.sampleClocks)
-		}
-		if local.Now.After(r.Deadline) {
+		if !r.awaitClockSamples(local.Now) {
 			return errAgeUnknown
 		}
-		r.Task.Sleep(pausePollInterval)
 	}
+}
+
+// awaitClockSamples requests samples of the cluster's clocks, and waits briefly. It reports false after the deadline.
+func (r *Request) awaitClockSamples(now time.Time) bool {
+	if r.admitter.sampleClocks != nil {
+		r.admitter.samplingLimit.Do(r.admitter.sampleClocks)
+	}
+	if now.After(r.Deadline) {
+		return false
+	}
+	r.Task.Sleep(pausePollInterval)
+	return true
 }
 
 // HasPausedSince reports whether a pause of this machine has been detected since instant.

@@ -69,6 +69,7 @@ type Request struct {
 	adminTokenID    string               // empty for a tenant's own token
 	tokenHash       clustermap.TokenHash // for a scoped token, that of its parent
 	scopedToken     *tenants.ScopedToken // nil for any other token
+	tokenEnd        time.Time            // the expiry of grant.Scope, on the monotonic clock
 }
 
 // Begin starts the timer of a request that the gateway noticed at startedAt. r is new or closed.

@@ -123,15 +123,11 @@ func (d *Directory) VerifyToken(task *eventloop.Task, token []byte, hash cluster
 	return verified, nil
 }
 
-// RestrictGrant follows each authentication of the parent of token, and returns what token permits at now.
-func (d *Directory) RestrictGrant(parent clustermap.Grant, token *ScopedToken, now time.Time) (clustermap.Grant, error) {
-	switch {
+// RestrictGrant follows each authentication of the parent of token, and returns what token permits until its expiry.
+func (d *Directory) RestrictGrant(parent clustermap.Grant, token *ScopedToken) (clustermap.Grant, error) {
 	// A restore can give the parent to a tenant with another id.
-	case parent.Tenant.ID != token.TenantID || token.secret != d.tenants.GetTokenSecret():
+	if parent.Tenant.ID != token.TenantID || token.secret != d.tenants.GetTokenSecret() {
 		return clustermap.Grant{}, errTokenInvalid
-	case now.Unix() >= token.Scope.ExpiresAt:
-		return clustermap.Grant{}, apierror.Errorf(apierror.KindUnauthenticated, "token_expired",
-			"the scoped token expired at %s", time.Unix(token.Scope.ExpiresAt, 0).UTC().Format(time.RFC3339))
 	}
 	parent.IsEdge, parent.Scope = false, &token.Scope
 	return parent, nil
