@@ -65,8 +65,34 @@ A scan costs several microseconds per key, half of it in the audit, which comput
 
 ### Not built
 
-- **A gate's scrub without the audit** would take about half as long. Such a digest must confirm no copy, so it needs a kind of entry and a rule of its own.
 - **Resuming within a file**, and reusing the tables of the receiver's own old store.
 - **A faster confirmation.** The scrub after a snapshot still runs at the budget's share. Until it ends, the receiver counts toward no deletion.
 
 **The target of 3 minutes for 133 million keys is missed.** Linearly, 30 s become 6.6 minutes (extrapolated). That includes the floor's rise 13 times, and two scans that shared 8 cores with the load, so it is probably high. The transfer alone would take about 2 minutes.
+
+## A comparison in place of the gate's scrub
+
+In the [second large run](large-runs.md#the-second-run), the followers' scrubs took 243 to 293 s and the loaded leaders' 10 minutes. The files need about 290 s at that link's 56 MB/s.
+A profile of one worker on a filled store of 2 million keys (two scans of each kind, on a busy machine) gave these CPU times per key:
+
+| part | µs |
+|---|--:|
+| verifying the tables | 0.2 |
+| iterating and hashing | 0.65 |
+| the audit | 1.1 |
+
+| option | verdict (reasoned) |
+|---|---|
+| The leader hands over to a follower that has finished | The new sender has other files, so the transfer would start again, on a cold leader. |
+| The leader hands over first, and sends as a follower | See "Resuming". |
+| Hashing only the heads | A wrong reference would spread. |
+| No verification of the tables | An eighth less, but a damaged table would stop the leader, perhaps the group's second last replica. |
+| **No audit, and the page cache stays** | 0.85 µs in place of 1.95, so about 4.4 minutes on that leader (extrapolated). |
+
+The audit finds what two equal stores have wrong. Copying such a store loses no evidence, because the copy counts for nothing until a full scrub, which follows every snapshot.
+So the new entry's digests have a table of their own, and can only open the gate. Any difference, an unreadable table, a timeout or an earlier doubt leads to the old scrub.
+
+The scrub also dropped every table from the page cache, to verify the disk. On a leader whose index exceeds its memory, that evicts the busy heads, which may explain why its refusals ended after 160 s although the scan went on.
+
+**Found on the way:** with the new schedule, a seed of the consensus simulation stopped replaying in about one run of seven. After a power loss, a table sometimes had no checksum file.
+Pebble syncs the directory only if a table was created since the last sync, and the checksum file is created when the table is closed. Closing now syncs the directory; 28 runs then replayed.

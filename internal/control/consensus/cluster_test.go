@@ -101,6 +101,15 @@ func newSimulatedCluster(t testing.TB, voterCount int, configure func(*consensus
 	return newCluster(t, simulator, voterCount, 1, configure), simulator
 }
 
+func (c *cluster) restartAtLevel(featureLevel uint32) {
+	c.featureLevel = featureLevel
+	for _, nodeID := range c.listRunning() {
+		c.crash(nodeID)
+		require.NoError(c.t, c.nodes[nodeID].disk.Remove(testDirectory+"/consensus.json"))
+		c.start(nodeID)
+	}
+}
+
 // useSmallLimits makes a few kilobytes cause log rotation, truncation and multi-chunk snapshots.
 func useSmallLimits(options *consensus.Options) {
 	options.LogFileBytes, options.RetainedLogBytes, options.SnapshotChunkBytes = 4<<10, 2<<10, 2<<10

@@ -55,7 +55,7 @@ func (r *Replica) HasUnrecordedCopies() bool {
 // restoreFindings starts the digest table of r.machineStore. The caller holds Host.mutex.
 func (r *Replica) restoreFindings() {
 	s, saved := &r.scrub, r.machineStore.savedFindings
-	s.digests = newDigestTable(r.ID())
+	s.digests, s.comparisons = newDigestTable(r.ID()), map[uint64]protocol.Digest{}
 	s.digests.unconfirmedCopies[r.ID()] = slices.Clone(saved.unconfirmedCopies)
 	for _, id := range s.initialDoubts {
 		s.digests.addUnconfirmedCopy(id, 0)

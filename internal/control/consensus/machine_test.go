@@ -25,11 +25,12 @@ func (s chainState) add(data []byte) chainState {
 // chainMachine stores every entry under its ordinal. Restore recomputes the state from all of them,
 // so an entry that a crash or a snapshot skipped or repeated changes the hash.
 type chainMachine struct {
-	history   *history
-	pending   chainState
-	lossEntry []byte
-	onApply   func(data []byte)
-	onClose   func()
+	history    *history
+	pending    chainState
+	lossEntry  []byte
+	onApply    func(data []byte)
+	onClose    func()
+	auditCount int
 
 	mutex sync.Mutex
 	store *consensus.Store

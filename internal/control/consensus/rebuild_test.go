@@ -28,7 +28,10 @@ func (a *chainAudit) AddPart(part consensus.RecordAudit) {
 	a.hasDerivedRecord = a.hasDerivedRecord || !part.IsConsistent()
 }
 
-func (m *chainMachine) StartAudit() consensus.RecordAudit { return &chainAudit{} }
+func (m *chainMachine) StartAudit() consensus.RecordAudit {
+	m.auditCount++
+	return &chainAudit{}
+}
 
 func (m *chainMachine) RebuildDerived(batch *pebble.Batch, _ uint64) error {
 	return batch.Delete([]byte(derivedKey), nil)

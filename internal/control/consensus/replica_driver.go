@@ -76,7 +76,11 @@ func (r *Replica) receive(e *protocol.Envelope) {
 		r.receiveChunkReply(e.ChunkReply)
 	case e.Digest != nil:
 		r.scrub.digests.unconfirmedCopies[e.From] = e.Digest.UnconfirmedCopies
-		r.receiveDigest(e.From, e.Digest.Digest)
+		if e.Digest.IsComparison {
+			r.scrub.receiveComparison(e.From, e.Digest.Digest)
+		} else {
+			r.receiveDigest(e.From, e.Digest.Digest)
+		}
 	case r.deferConditionalVote(e):
 	default:
 		if e.Poll != nil && e.Poll.NeedsConfirmation {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -8,7 +9,7 @@ import (
 	"github.com/corvane/certkv/internal/control/consensus/protocol"
 )
 
-// The log entries that start a scrub. An urgent one precedes a snapshot, and only a throttle slows it.
+// The log entries that start a scrub. A snapshot or a request waits for an urgent one, and only a throttle slows it.
 const (
 	scrubEntry       = "\x00scrub"
 	urgentScrubEntry = "\x00urgent-scrub"
@@ -34,7 +35,8 @@ type scrubState struct {
 	scannedIndex     uint64     // the entry of the scan in progress, or 0
 	pending          *scrubScan // waits for the scrub task
 	digests          digestTable
-	canConfirmCopy   bool // at the last tick
+	comparisons      map[uint64]protocol.Digest // by replica id
+	canConfirmCopy   bool                       // at the last tick
 	snapshotGate     snapshotGate
 	resumptionPermit resumptionPermit
 	periodicTick     uint64 // the dueTick that the last scrub entry set
@@ -52,7 +54,7 @@ type scrubState struct {
 }
 
 func isScrubEntry(data []byte) bool {
-	return string(data) == scrubEntry || string(data) == urgentScrubEntry || string(data) == rebuildEntry
+	return string(data) == scrubEntry || string(data) == urgentScrubEntry || string(data) == rebuildEntry || string(data) == comparisonEntry
 }
 
 // getFirstScrubTick spreads the scrubs of groups that start together.
@@ -148,7 +150,8 @@ func (r *Replica) startScrub(entry protocol.Committed) {
 		scan.workerCount = r.host.options.ScanWorkerCount
 	}
 	scan.checkedKinds = r.options.Machine.ListCheckedKinds()
-	if r.options.Derived != nil {
+	scan.isComparison = string(entry.Data) == comparisonEntry
+	if r.options.Derived != nil && !scan.isComparison {
 		scan.audit = r.options.Derived.StartAudit()
 	}
 	s := &r.scrub
@@ -156,6 +159,7 @@ func (r *Replica) startScrub(entry protocol.Committed) {
 	if string(entry.Data) == rebuildEntry {
 		s.rebuiltIndex = entry.Index
 	}
+	maps.DeleteFunc(s.comparisons, func(_ uint64, digest protocol.Digest) bool { return digest.Index < entry.Index })
 	superseded := s.pending
 	s.pending, s.scannedIndex, s.dueTick = scan, entry.Index, s.tickCount+scrubIntervalTicks
 	s.periodicTick, s.slowDigestTick = s.dueTick, 0
@@ -211,7 +215,7 @@ func (r *Replica) completeScan(scan *scrubScan, err error) {
 		digest.Hash ^= r.ID() // so that copies of the store conflict, and never confirm each other
 	}
 	if scan.isUrgent {
-		r.logger.Info("finished an urgent scrub", "index", scan.index, "duration", r.host.options.Runtime.Now().Sub(scan.startedAt))
+		r.logger.Info("finished an urgent scrub", "index", scan.index, "is_comparison", scan.isComparison, "duration", r.host.options.Runtime.Now().Sub(scan.startedAt))
 	}
 	r.lock()
 	defer r.host.unlock()
@@ -223,8 +227,13 @@ func (r *Replica) completeScan(scan *scrubScan, err error) {
 		r.scheduleRetry()
 		return
 	}
-	r.host.metrics.scrubs.Inc()
-	r.receiveDigest(r.ID(), digest)
+	if scan.isComparison {
+		r.scrub.receiveComparison(r.ID(), digest)
+		r.scheduleRetry() // It may have superseded a scrub, and stands for none.
+	} else {
+		r.host.metrics.scrubs.Inc()
+		r.receiveDigest(r.ID(), digest)
+	}
 	r.sendDigest()
 }
 
@@ -250,12 +259,17 @@ func (r *Replica) resetScrub() {
 }
 
 func (r *Replica) sendDigest() {
-	digest, ok := r.scrub.digests.latest[r.ID()]
+	copies := r.scrub.digests.unconfirmedCopies[r.ID()]
 	// A copy announces itself before its first scan, because its sender may have left the group.
-	if !ok && len(r.scrub.digests.unconfirmedCopies[r.ID()]) == 0 {
-		return
+	if digest, ok := r.scrub.digests.latest[r.ID()]; ok || len(copies) > 0 {
+		r.broadcastReport(&protocol.DigestReport{Digest: digest, UnconfirmedCopies: copies})
 	}
-	report := &protocol.DigestReport{Digest: digest, UnconfirmedCopies: r.scrub.digests.unconfirmedCopies[r.ID()]}
+	if digest, ok := r.scrub.comparisons[r.ID()]; ok {
+		r.broadcastReport(&protocol.DigestReport{Digest: digest, UnconfirmedCopies: copies, IsComparison: true})
+	}
+}
+
+func (r *Replica) broadcastReport(report *protocol.DigestReport) {
 	membership := r.Status().Membership
 	for _, id := range slices.Concat(membership.ListVoters(), membership.Learners) {
 		if id != r.ID() {

@@ -31,6 +31,7 @@ type scrubScan struct {
 	index        uint64
 	startedAt    time.Time
 	isUrgent     bool
+	isComparison bool
 	store        *Store // holds one reference
 	view         *pebble.Snapshot
 	fs           vfs.FS
@@ -125,7 +126,9 @@ func (s *scrubScan) verifyTable(path string, work *pace.Work) (byteCount int64, 
 	if err != nil {
 		return 0, err
 	}
-	fileutil.DropCachedPages(file)
+	if !s.isComparison {
+		fileutil.DropCachedPages(file)
+	}
 	buffered := &sequentialReader{File: file, work: work}
 	readable, err := sstable.NewSimpleReadable(buffered)
 	if err != nil {

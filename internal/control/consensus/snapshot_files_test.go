@@ -184,12 +184,8 @@ func TestSnapshotHasRecordsBelowFeatureLevel3(t *testing.T) {
 		useSmallLimits(options)
 		options.Transport = observedLink{options.Transport, observer}
 	})
-	observer.cluster, c.featureLevel = c, release.FeatureLevel2
-	for _, nodeID := range c.listRunning() {
-		c.crash(nodeID)
-		require.NoError(t, c.nodes[nodeID].disk.Remove(testDirectory+"/consensus.json"))
-		c.start(nodeID)
-	}
+	observer.cluster = c
+	c.restartAtLevel(release.FeatureLevel2)
 	c.commit(testGroup, 200)
 	c.replaceDisk(1, nil)
 	c.requireConvergence(testGroup, 1)

@@ -22,7 +22,7 @@ const (
 )
 
 // snapshotGate keeps a leader from copying a wrong state, which would then have the majority of digests. A snapshot
-// starts after a new scrub in which another voter had the leader's digest. If no other voter can provide one,
+// starts after a new comparison or scrub in which another voter had the leader's digest. If no other voter can provide one,
 // the snapshot starts unless an earlier digest conflicts. Damage may also follow the scrub, so every copy counts as
 // unconfirmed until the next one. Guarded by Host.mutex.
 type snapshotGate struct {
@@ -33,6 +33,8 @@ type snapshotGate struct {
 	appliedIndex  uint64 // at the proposal of the scrub; 0 before it
 	deadlineTick  uint64
 	timeoutFactor uint64 // the multiple of the leader's own scan
+	hasProposed   bool
+	isComparing   bool // the entry after appliedIndex is a comparison, which only the first one can be
 
 	prefetchTick    uint64
 	hasPrefetched   bool
@@ -104,19 +106,35 @@ func (r *Replica) tickSnapshotGate() {
 	ownIndex := s.digests.getOwnDigest().Index
 	hasAllDigests := gate.appliedIndex != 0 && ownIndex > gate.appliedIndex &&
 		!slices.ContainsFunc(available, func(id uint64) bool { return s.digests.latest[id].Index != ownIndex })
+	isCompared, needsScrub := false, false
+	if gate.isComparing && gate.appliedIndex != 0 {
+		isCompared, needsScrub = s.evaluateComparison(gate.appliedIndex, available, voters)
+	}
 	switch {
 	case !r.node.IsLeader():
 		gate.isWaiting = !hasTimedOut // The scrub survives a re-election.
 	case s.digests.hasBetterSender(available):
 		r.node.HandOverLeadership()
-	case isConfirmed || hasAllDigests || len(available) <= len(voters)/2:
+	case isCompared || isConfirmed || hasAllDigests || len(available) <= len(voters)/2:
 		r.openSnapshotGate()
+	case needsScrub:
+		gate.appliedIndex, gate.deadlineTick = 0, s.tickCount+digestTimeoutTicks
 	case hasTimedOut && float64(gate.timeoutFactor) < r.host.options.Budget.GetMaxSlowdown():
 		gate.appliedIndex, gate.deadlineTick, gate.timeoutFactor = 0, s.tickCount+digestTimeoutTicks, digestTimeoutGrowth*gate.timeoutFactor
 	case hasTimedOut:
 		r.openSnapshotGate()
-	case gate.appliedIndex == 0 && r.proposeScrub(urgentScrubEntry):
-		gate.appliedIndex = r.Status().AppliedIndex
+	case gate.appliedIndex == 0:
+		r.proposeGateScan(available)
+	}
+}
+
+func (r *Replica) proposeGateScan(available []uint64) {
+	gate, entry := &r.scrub.snapshotGate, urgentScrubEntry
+	if !gate.hasProposed && r.canCompare(available) {
+		entry = comparisonEntry
+	}
+	if r.proposeScrub(entry) {
+		gate.appliedIndex, gate.hasProposed, gate.isComparing = r.Status().AppliedIndex, true, entry == comparisonEntry
 	}
 }
 

@@ -84,6 +84,8 @@ type DigestReport struct {
 	Digest
 	// UnconfirmedCopies are the replicas that got a snapshot of the sender's state, which no later scrub has confirmed.
 	UnconfirmedCopies []uint64
+	// IsComparison marks the digest of a scan without the audit.
+	IsComparison bool
 }
 
 // Probe measures a round trip, and carries its sender's recent latencies, which are 0 if it has none.
@@ -109,6 +111,7 @@ const (
 	kindProbe // from feature level 3 on
 	kindFileChunk
 	kindFileChunkReply
+	kindComparison
 )
 
 const (
@@ -167,8 +170,11 @@ func AppendEnvelope(frame []byte, e *Envelope) []byte {
 		r := e.ChunkReply
 		return AppendUints(frame, kindChunkReply, r.TransferID, r.Sequence, encodeBool(r.IsRejected))
 	case e.Digest != nil:
-		r := e.Digest
-		return AppendIDs(AppendUints(frame, kindDigest, r.Index, r.Hash, r.PrimaryHash, encodeBool(r.IsInconsistent), encodeBool(r.IsUnreadable)), r.UnconfirmedCopies)
+		r, kind := e.Digest, uint64(kindDigest)
+		if r.IsComparison {
+			kind = kindComparison
+		}
+		return AppendIDs(AppendUints(frame, kind, r.Index, r.Hash, r.PrimaryHash, encodeBool(r.IsInconsistent), encodeBool(r.IsUnreadable)), r.UnconfirmedCopies)
 	case e.Probe != nil:
 		p := e.Probe
 		return AppendUints(frame, kindProbe, p.Sequence, encodeBool(p.IsAnswer), encodeBool(p.IsAvoided),
@@ -182,7 +188,7 @@ func AppendEnvelope(frame []byte, e *Envelope) []byte {
 
 func (d *Decoder) readEnvelope() Envelope {
 	e := Envelope{GroupID: uint32(d.ReadUint()), From: d.ReadUint(), To: d.ReadUint()}
-	switch d.ReadUint() {
+	switch kind := d.ReadUint(); kind {
 	case kindRaft:
 		e.Raft = d.readRaftMessage(e.From, e.To)
 	case kindPoll:
@@ -207,8 +213,8 @@ func (d *Decoder) readEnvelope() Envelope {
 		e.ChunkReply = &ChunkReply{TransferID: d.ReadUint(), Sequence: d.ReadUint(), IsRejected: d.ReadUint() != 0}
 	case kindFileChunkReply:
 		e.ChunkReply = &ChunkReply{d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, uint32(d.ReadUint()), d.ReadIDs()}
-	case kindDigest:
-		e.Digest = &DigestReport{Digest{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, d.ReadUint() != 0}, d.ReadIDs()}
+	case kindDigest, kindComparison:
+		e.Digest = &DigestReport{Digest{d.ReadUint(), d.ReadUint(), d.ReadUint(), d.ReadUint() != 0, d.ReadUint() != 0}, d.ReadIDs(), kind == kindComparison}
 	default:
 		d.require(false)
 	}
