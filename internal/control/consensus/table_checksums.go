@@ -179,7 +179,7 @@ func (h *pageHasher) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// hashedTable is written sequentially. Pebble closes it, and syncs its directory, before the MANIFEST names it.
+// hashedTable is written sequentially. Pebble closes it before the MANIFEST names it.
 type hashedTable struct {
 	vfs.File
 	fs     *checksummedFS
@@ -192,8 +192,9 @@ func (t *hashedTable) Write(data []byte) (int, error) {
 	return t.File.Write(data)
 }
 
+// Close syncs the directory, because Pebble skips that if another flush or compaction has done so since Create.
 func (t *hashedTable) Close() error {
-	return errors.Join(t.File.Close(), t.fs.saveChecksums(t.path, t.hasher.checksums))
+	return errors.Join(t.File.Close(), t.fs.saveChecksums(t.path, t.hasher.checksums), wal.SyncDirectory(t.fs.FS, t.fs.PathDir(t.path)))
 }
 
 type verifiedTable struct {

@@ -210,3 +210,15 @@ func TestStoreWithAFailedReadIsNotRecoveredAfterACrash(t *testing.T) {
 		require.ErrorIs(t, err, errStoreDamaged)
 	})
 }
+
+// Pebble syncs the directory only once for all tables that have been created, even those that are still open.
+func TestChecksumsOfAClosedTableOutlastAPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	table, err := (&checksummedFS{FS: disk}).Create("/1"+tableSuffix, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, wal.SyncDirectory(disk, "/"))
+	require.NoError(t, table.Close())
+	isKnown, err := (&checksummedFS{FS: disk.CrashClone(vfs.CrashCloneCfg{})}).loadChecksums("/1" + tableSuffix)
+	require.NoError(t, err)
+	require.True(t, isKnown)
+}
