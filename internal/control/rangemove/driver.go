@@ -167,8 +167,3 @@ func (d *driver) sendStep(ctx context.Context, step *wire.StepMoveRequest) (*wir
 		}
 	}
 }
-
-// saveRecord is for a route repair, which is alone in its round and edits its record directly.
-func (d *driver) saveRecord(ctx context.Context, routes []*wire.Route) error {
-	return d.saveEdit(ctx, routes, func() { d.records = []*wire.MoveRecord{d.record} })
-}

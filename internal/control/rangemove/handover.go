@@ -46,7 +46,7 @@ func (d *driver) routeInterruptedMove(ctx context.Context) error {
 	defer cancel()
 	switch isMoved, err := settleMove(settleCtx, d.options.Groups, move); {
 	case isMoved:
-		return d.saveRecord(ctx, keyspan.Reroute(d.options.Maps.Get().Routes, move.Span, move.TargetGroupId))
+		return d.saveEdit(ctx, keyspan.Reroute(d.options.Maps.Get().Routes, move.Span, move.TargetGroupId), nil)
 	case err != nil && d.record.IsWithoutLoss: // After a loss, a group may refuse every step until the repair.
 		return fmt.Errorf("end move %d: %w", move.Number, err)
 	}

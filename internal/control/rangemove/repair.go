@@ -49,6 +49,7 @@ func (c *claim) hasImported() bool {
 // It abandons the recorded move. Keys that no group owns or stores stay unavailable, and the repair pending, unless adoption
 // gives them to a group.
 func (d *driver) repairRoutes(ctx context.Context, adoption *moveRequest) error {
+	d.records = []*wire.MoveRecord{d.record} // Alone in its round, a repair edits its record without the lock.
 	var claims []*claim
 	err := d.routeInterruptedMove(ctx)
 	if err == nil {
@@ -71,10 +72,11 @@ func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 	number := max(d.record.Number+numberIncrement, generationStart|uint64(uint32(d.options.Clock.Now().Unix()))<<numberTimeShift)
 	interrupted := d.record.InterruptedMove
 	d.record = &wire.MoveRecord{Number: number, UnownedSpans: d.record.UnownedSpans, StrayHeads: d.record.StrayHeads, IsWithoutLoss: d.record.IsWithoutLoss}
+	d.records = []*wire.MoveRecord{d.record}
 	if interrupted.GetIsCanceled() {
 		d.record.InterruptedMove = interrupted
 	}
-	if err := d.saveRecord(ctx, nil); err != nil {
+	if err := d.saveEdit(ctx, nil, nil); err != nil {
 		return nil, err
 	}
 	var adoptionErr error
@@ -97,7 +99,7 @@ func (d *driver) sealGroups(ctx context.Context) ([]*claim, error) {
 		}
 		if highest := max(group.Progress.GetNumber(), group.Recovery.SealNumber); group.Recovery.SealNumber != number {
 			d.record.Number = max(highest, number)
-			return nil, errors.Join(fmt.Errorf("group %d has move number %d, expected less than %d", group.groupID, highest, number), d.saveRecord(ctx, nil))
+			return nil, errors.Join(fmt.Errorf("group %d has move number %d, expected less than %d", group.groupID, highest, number), d.saveEdit(ctx, nil, nil))
 		}
 	}
 	return claims, nil
@@ -180,7 +182,7 @@ func (d *driver) assignSpans(ctx context.Context, claims []*claim, adoption *mov
 		return err
 	}
 	if routes := buildRoutes(claims, unowned); !slices.EqualFunc(routes, d.options.Maps.Get().Routes, (*wire.Route).EqualVT) {
-		if err := d.saveRecord(ctx, routes); err != nil {
+		if err := d.saveEdit(ctx, routes, nil); err != nil {
 			return err
 		}
 	}
@@ -188,7 +190,7 @@ func (d *driver) assignSpans(ctx context.Context, claims []*claim, adoption *mov
 		return err
 	}
 	d.record.UnownedSpans, d.record.StrayHeads, d.record.IsFinished = unowned, listStrayHeads(claims, unowned), len(unowned) == 0
-	if err := d.saveRecord(ctx, nil); err != nil {
+	if err := d.saveEdit(ctx, nil, nil); err != nil {
 		return err
 	}
 	if len(unowned) > 0 && (adoption == nil || unowned.Overlaps(adoption.span)) {

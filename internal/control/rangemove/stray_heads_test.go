@@ -65,7 +65,7 @@ func (e *environment) adoptErasedSpans(t *testing.T) {
 	claims, err := repair.sealGroups(e.ctx)
 	require.NoError(t, err)
 	claims[1].assigned, repair.record.IsFinished = resolveClaims(nil), true
-	require.NoError(t, errors.Join(repair.deliverAssignments(e.ctx, claims), repair.saveRecord(e.ctx, []*wire.Route{{GroupId: secondGroup}})))
+	require.NoError(t, errors.Join(repair.deliverAssignments(e.ctx, claims), repair.saveEdit(e.ctx, []*wire.Route{{GroupId: secondGroup}}, nil)))
 }
 
 func (e *environment) getVersion(t *testing.T, key []byte) uint64 {

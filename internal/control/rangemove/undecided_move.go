@@ -28,7 +28,7 @@ func (d *driver) decideImports(ctx context.Context, claims []*claim, adoption *m
 			spans := []*wire.Span{span}
 			d.record.UnownedSpans = spans
 			d.record.StrayHeads = []*wire.StrayHeads{{GroupId: source.groupID, Spans: spans}, {GroupId: target.groupID, Spans: spans}}
-			return errors.Join(d.saveRecord(ctx, nil), fmt.Errorf("the salvage of group %d has lost whether the keys from %x to %x "+
+			return errors.Join(d.saveEdit(ctx, nil, nil), fmt.Errorf("the salvage of group %d has lost whether the keys from %x to %x "+
 				"moved to group %d; one of the two must adopt all of them", source.groupID, span.Start, span.End, target.groupID))
 		}
 	}

@@ -81,19 +81,19 @@ func (r *tenantRequest) finishResponse(exchange *httpserver.Exchange, err error)
 	httpio.RecordOutcome(exchange, r.operation, r.kind, err)
 }
 
+// runOperation parses the request, admits it, and calls its handler.
 func (r *tenantRequest) runOperation(exchange *httpserver.Exchange, grant clustermap.Grant, path []byte) error {
 	operation := r.operation
-	query, err := getTenantRoute(path).CheckRequest(exchange)
-	key, keyErr := parseKey(path, query)
-	if exchange.IsPost() && hasKey(path) {
-		err = checkPost(exchange, query, err)
-	}
-	// Admission precedes the input's errors, so that invalid requests count against the tenant's rate limit too.
-	if err := cmp.Or(httpio.StartAdmission(exchange, operation, grant.Tenant, key), err, keyErr); err != nil {
+	key, query, inputErr := parseTarget(exchange, path)
+	// An invalid request counts against the tenant's rate limit too, so inputErr waits for that check.
+	if err := httpio.StartAdmission(exchange, operation, grant.Tenant, key); err != nil {
 		return err
 	}
+	if inputErr != nil {
+		return inputErr
+	}
 	if hasKey(path) && (exchange.IsGet() || exchange.IsHead()) {
-		return startGet(exchange, r, key, query)
+		return startGet(exchange, r, key, query) // A get finishes its admission without a task.
 	}
 	if err := operation.FinishAdmission(); err != nil {
 		return err
@@ -136,6 +136,16 @@ func serveKeys(exchange *httpserver.Exchange, operation *gateway.Operation, quer
 
 func hasKey(path []byte) bool {
 	return string(path) == keyQueryPath || bytes.HasPrefix(path, []byte(keyPathPrefix))
+}
+
+// parseTarget checks the request against its route. Even with an error, it returns the key if that is valid.
+func parseTarget(exchange *httpserver.Exchange, path []byte) (key []byte, query url.Values, err error) {
+	query, err = getTenantRoute(path).CheckRequest(exchange)
+	key, keyErr := parseKey(path, query)
+	if exchange.IsPost() && hasKey(path) {
+		err = checkPost(exchange, query, err)
+	}
+	return key, query, cmp.Or(err, keyErr)
 }
 
 // parseKey returns nil for a tenant's route that has no key.

@@ -67,8 +67,7 @@ func (r *Reader) readHeads(keys [][]byte, needsBarrier bool) (items []BulkItem, 
 			return err
 		}
 		worker.lookup.NeedsBarrier = needsBarrier
-		worker.runLookup()
-		head, err := worker.finishLookup(new(wire.Head))
+		head, err := worker.lookUpHead(new(wire.Head), false)
 		if errors.Is(err, apierror.ErrNotFound) {
 			return nil
 		}

@@ -63,9 +63,8 @@ func (r *Reader) findHead(isRetry bool) (*wire.Head, error) {
 	if isRetry {
 		// The body may have moved, or it was collected after an overwrite, which the leader may not have applied yet.
 		r.lookup.NeedsBarrier = true
-		r.runLookup()
 	}
-	return r.finishLookup(&r.head)
+	return r.lookUpHead(&r.head, !isRetry)
 }
 
 // readValue takes the tenant's share and the memory for the value of a get, and reads it.

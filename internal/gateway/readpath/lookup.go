@@ -19,8 +19,7 @@ func (r *Reader) GetHead(key []byte) (*wire.Head, error) {
 	if err := r.prepareLookup(key); err != nil {
 		return nil, err
 	}
-	r.runLookup()
-	return r.finishLookup(&r.head)
+	return r.lookUpHead(&r.head, false)
 }
 
 // prepareLookup precedes every read of a key.
@@ -38,17 +37,14 @@ func (r *Reader) findCachedValue() {
 	r.lookup.CachedHashPrefix = wire.GetHashPrefix(r.cachedValue.Hash)
 }
 
-func (r *Reader) runLookup() {
-	r.findCachedValue()
-	r.service.index.RunLookup(r.request.Task, &r.lookup, r.request.Deadline)
-}
-
-// finishLookup follows the first attempt of a lookup, and repeats one that failed. It decodes the head into destination.
-func (r *Reader) finishLookup(destination *wire.Head) (head *wire.Head, err error) {
+// lookUpHead looks up the key of prepareLookup until an attempt succeeds, and decodes the head into destination.
+// With hasFirstResult, StartLookup has made the first attempt.
+func (r *Reader) lookUpHead(destination *wire.Head, hasFirstResult bool) (head *wire.Head, err error) {
 	request := r.request
 	for attempts := request.StartAttempts(inflight.UntilDeadline); attempts.Next(); {
-		if attempts.IsRetry() {
-			r.runLookup()
+		if !hasFirstResult || attempts.IsRetry() {
+			r.findCachedValue()
+			r.service.index.RunLookup(request.Task, &r.lookup, request.Deadline)
 		}
 		startOffset := request.GetAssignedTime()
 		var encoded []byte

@@ -58,16 +58,16 @@ func (m *Machine) applyCommand(entry decodedEntry, c *command) (Outcome, error) 
 	if c.Cancellation != nil {
 		return m.cancelAttempts(c), nil
 	}
-	status, err := m.validateCommand(entry, c)
+	plan, status, err := m.validateCommand(entry, c)
 	outcome := Outcome{Status: status}
 	if err != nil || !isFinal(status) {
 		return outcome, err
 	}
 	if status == accepted {
-		outcome = m.mutateKeys(c)
-	} else if status == wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED && len(m.plan) > 1 {
-		for index := range m.plan {
-			if m.checkMutation(&m.plan[index]) == status {
+		outcome = m.mutateKeys(c, plan)
+	} else if status == wire.WriteStatus_WRITE_STATUS_PRECONDITION_FAILED && len(plan) > 1 {
+		for index := range plan {
+			if m.checkMutation(&plan[index]) == status {
 				outcome.addFailedCondition(index)
 			}
 		}
@@ -88,17 +88,17 @@ func isFinal(status wire.WriteStatus) bool {
 	}
 }
 
-// validateCommand fills m.plan, and changes no state. A final status needs every mutation to pass the checks that
-// refuse only this attempt.
-func (m *Machine) validateCommand(entry decodedEntry, c *command) (wire.WriteStatus, error) {
+// validateCommand changes no state. A final status needs every mutation to pass the checks that refuse only this
+// attempt, and comes with a plan for each, which is valid until the next call.
+func (m *Machine) validateCommand(entry decodedEntry, c *command) ([]plannedMutation, wire.WriteStatus, error) {
 	if c.ResultQuery != nil {
 		if status := m.checkAuthority(c, c.ResultQuery.Key); status != accepted {
-			return status, nil
+			return nil, status, nil
 		}
-		return wire.WriteStatus_WRITE_STATUS_NO_RESULT, nil
+		return nil, wire.WriteStatus_WRITE_STATUS_NO_RESULT, nil
 	}
-	m.plan = m.plan[:0]
-	receiptChecks := c.receiptChecks
+	m.planBuffer = slices.Grow(m.planBuffer, len(c.Mutations))
+	plan, receiptChecks := m.planBuffer, c.receiptChecks
 	for index, mutation := range c.Mutations {
 		planned := plannedMutation{Mutation: mutation, expiry: m.computeExpiry(entry.IndexEntry, mutation)}
 		status := m.checkAuthority(c, mutation.Key)
@@ -107,25 +107,25 @@ func (m *Machine) validateCommand(entry decodedEntry, c *command) (wire.WriteSta
 			status = m.checkCertification(put, planned.receiptCheck)
 		}
 		if status != accepted {
-			return status, nil
+			return nil, status, nil
 		}
 		if err := m.readMutated(entry, c, c.keyPosition+index, &planned); err != nil {
-			return 0, err
+			return nil, 0, err
 		}
 		if m.isWriteUndecided(entry.IndexEntry, mutation, planned.previous) {
-			return wire.WriteStatus_WRITE_STATUS_TIME_UNCERTAIN, nil
+			return nil, wire.WriteStatus_WRITE_STATUS_TIME_UNCERTAIN, nil
 		}
-		m.plan = append(m.plan, planned)
+		plan = append(plan, planned)
 	}
-	if m.isAttemptSuperseded(c, m.getLiveVersion(m.plan[0].previous)) {
-		return wire.WriteStatus_WRITE_STATUS_SUPERSEDED, nil
+	if m.isAttemptSuperseded(c, m.getLiveVersion(plan[0].previous)) {
+		return plan, wire.WriteStatus_WRITE_STATUS_SUPERSEDED, nil
 	}
-	for index := range m.plan {
-		if status := m.checkMutation(&m.plan[index]); status != accepted {
-			return status, nil
+	for index := range plan {
+		if status := m.checkMutation(&plan[index]); status != accepted {
+			return plan, status, nil
 		}
 	}
-	return accepted, nil
+	return plan, accepted, nil
 }
 
 // checkAuthority decides whether this group may now execute c on key.
@@ -202,17 +202,16 @@ func IsConditionMet(condition *wire.Condition, liveVersion uint64) bool {
 		(len(condition.MatchVersions) == 0 || slices.Contains(condition.MatchVersions, liveVersion))
 }
 
-// mutateKeys executes m.plan.
-func (m *Machine) mutateKeys(c *command) Outcome {
+func (m *Machine) mutateKeys(c *command, plan []plannedMutation) Outcome {
 	if c.versionRule == versionIfCommitted {
 		m.next.lastVersion++
 	}
-	outcome := Outcome{Status: accepted, ExpiresAtMs: m.plan[0].expiry.ExpiresAtMs}
+	outcome := Outcome{Status: accepted, ExpiresAtMs: plan[0].expiry.ExpiresAtMs}
 	if c.versionRule != versionNever {
 		outcome.Version = m.next.lastVersion
 	}
-	for index := range m.plan {
-		planned := &m.plan[index]
+	for index := range plan {
+		planned := &plan[index]
 		if planned.GetCheck() != nil {
 			continue
 		}

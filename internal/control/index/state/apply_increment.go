@@ -24,11 +24,11 @@ func (m *Machine) applyIncrement(entry decodedEntry, c *command) (Outcome, error
 			return Outcome{Status: wire.WriteStatus_WRITE_STATUS_QUERY_REQUIRED}, nil
 		}
 	}
-	status, err := m.validateCommand(entry, c)
+	plan, status, err := m.validateCommand(entry, c)
 	if err != nil || !isFinal(status) {
 		return Outcome{Status: status}, err
 	}
-	planned := &m.plan[0]
+	planned := &plan[0]
 	isLive := m.getLiveVersion(planned.previous) != 0
 	if status != accepted || isLive && !bytes.Equal(planned.previous.Hash, c.Increment.PreviousHash) {
 		return Outcome{Status: wire.WriteStatus_WRITE_STATUS_VALUE_CHANGED}, nil
@@ -38,7 +38,7 @@ func (m *Machine) applyIncrement(entry decodedEntry, c *command) (Outcome, error
 			return Outcome{}, err
 		}
 	}
-	m.mutateKeys(c)
+	m.mutateKeys(c, plan)
 	var outcome Outcome
 	for index, request := range requests {
 		c.Identity, c.Deadline, c.requestIndex = request.Identity, request.Deadline, index

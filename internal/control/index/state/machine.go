@@ -94,7 +94,7 @@ type Machine struct {
 	// The fields of this paragraph belong to Restore, Apply and Commit.
 	next                Summary
 	decoder             entryDecoder
-	plan                []plannedMutation // of the current command
+	planBuffer          []plannedMutation // always empty; validateCommand reuses its capacity
 	batch               *pebble.Batch
 	writes              store.SortedWrites // of heads and secondary indexes, for batch
 	pendingHeads        map[string][]byte  // the uncommitted heads; empty for a deleted key
