@@ -49,7 +49,7 @@ type Certification struct {
 	IsReverificationOnly bool
 	// IsUrgent sends the stores, and all that wait for the next write round, at once.
 	IsUrgent bool
-	// Placement is that of the last receipts. Each round of a small body chooses its own, except for a reverification.
+	// Placement is that of the last receipts. A small body chooses another unless its holders can be of use.
 	Placement body.Placement
 	// Epoch is that of the last receipts. The next round uses it unless the placement group needs a newer one.
 	Epoch uint64
@@ -58,6 +58,8 @@ type Certification struct {
 	// holders probably stored the body in an earlier round, and are asked only to verify it again.
 	holders           []uint32
 	isPlacementChosen bool
+	// receipts are those of the last round, which may be too few.
+	receipts []*wire.Receipt
 	// roundCount is the number of rounds that were cut short to ask a failed member again.
 	roundCount int
 	// firstFullAt is when a full member first refused the body.
@@ -199,6 +201,7 @@ func (c *Client) Certify(task *eventloop.Task, certification *Certification, dea
 		retryDelay := (minRoundTimeout + estimateTransferTime(upload.Size)) << certification.roundCount
 		deadline = time.Now().Add(min(retryDelay, time.Until(deadline)))
 	}
+	certification.receipts = receipts
 	counter := round.batchCounter.Load()
 	certification.EndsRound = counter != nil && counter.Add(-1) == 0
 	if len(receipts) < cap(receipts) {
@@ -216,6 +219,15 @@ func (c *Client) placeBody(certification *Certification) placementChoice {
 		!clusterMap.HasFeatureLevel(release.FeatureLevel3) || len(clusterMap.PlacementGroups) == 0 {
 		return placementChoice{}
 	}
+	if certification.isPlacementChosen && len(certification.receipts) > 0 { // A holder renews its receipt without a write.
+		certification.holders = nil
+		for _, receipt := range certification.receipts {
+			certification.addHolder(receipt.NodeId)
+		}
+		if c.placements.canCertify(clusterMap, certification.getBodyRef().StorageID, certification.holders) {
+			return placementChoice{placement: certification.Placement, isHealthy: true}
+		}
+	}
 	choice := c.placements.placeBody(clusterMap, certification.Upload.Size)
 	certification.Placement, certification.isPlacementChosen, certification.holders = choice.placement, true, nil
 	return choice
@@ -225,10 +237,12 @@ func (c *Client) isAvoided(nodeID uint32, now time.Time) bool {
 	return c.health.IsAvoidedForStores(nodeID, now) || c.fullNodes.hasRefusedRecently(nodeID, now)
 }
 
-// isRoundOver reports whether a round should stop waiting for silent members. A chosen one can start again elsewhere.
+// isRoundOver reports whether a round should stop waiting for silent members. A chosen one can start again elsewhere,
+// but only once its members count as unusable: the next round could otherwise repeat the stores on the same nodes.
 func (c *Client) isRoundOver(round *storeRound, choice placementChoice, earlierRoundCount int, deadline time.Time) bool {
 	canLeave := choice.placement != body.PlacedByHash && time.Since(round.timing.StartedAt) > minChosenRoundTimeout<<earlierRoundCount
-	return time.Now().After(deadline) || canLeave && c.placements.hasHealthyGroup(c.Maps.Get())
+	return time.Now().After(deadline) ||
+		canLeave && !c.placements.canCertify(c.Maps.Get(), round.ref.StorageID, nil) && c.placements.hasHealthyGroup(c.Maps.Get())
 }
 
 // waitForWindows waits until enough members for a certificate can be sent the body, so one slow member delays no put.
@@ -319,7 +333,7 @@ func (c *Certification) recordResult(result storeResult, newestEpoch uint64) err
 	}
 	switch result.status {
 	case wire.StoreStatus_STORE_STATUS_STORED:
-		if !c.isPlacementChosen { // The next round of a chosen placement has other members.
+		if !c.isPlacementChosen { // placeBody takes those from the receipts, so that a first round allocates no list.
 			c.addHolder(result.nodeID)
 		}
 		return nil

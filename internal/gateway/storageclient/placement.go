@@ -3,6 +3,7 @@ package storageclient
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,6 +82,17 @@ func (p *placementChooser) endRound() {
 	p.remainingCount = 0
 }
 
+// canCertify reports whether enough members of the group of id are usable, or in holders.
+func (p *placementChooser) canCertify(clusterMap *clustermap.Map, id body.StorageID, holders []uint32) bool {
+	now, count := time.Now(), 0
+	for _, nodeID := range clusterMap.FindPlacementGroup(id).GetMembers() {
+		if slices.Contains(holders, nodeID) || p.isUsable(clusterMap, nodeID, now) {
+			count++
+		}
+	}
+	return body.Replication.IsDurable(count)
+}
+
 // hasHealthyGroup reports whether a new choice would probably avoid every slow member.
 func (p *placementChooser) hasHealthyGroup(clusterMap *clustermap.Map) bool {
 	p.mutex.Lock()
@@ -106,7 +118,7 @@ func (p *placementChooser) drawChoice(clusterMap *clustermap.Map) (best placemen
 		members := clusterMap.FindPlacementGroup(body.Hash{}.GetStorageID(placement)).Members
 		usableCount, fill := 0, 0.0
 		for _, nodeID := range members {
-			if fill += p.getFill(p.nodes[nodeID]) - p.meanFill; isAccepting(clusterMap.Nodes[nodeID]) && !p.isAvoided(nodeID, now) {
+			if fill += p.getFill(p.nodes[nodeID]) - p.meanFill; p.isUsable(clusterMap, nodeID, now) {
 				usableCount++
 			}
 		}
@@ -121,8 +133,9 @@ func (p *placementChooser) drawChoice(clusterMap *clustermap.Map) (best placemen
 	return best
 }
 
-func isAccepting(node *wire.Node) bool {
-	return node != nil && node.State == wire.NodeState_NODE_STATE_UP && !node.IsDraining && !node.IsInMaintenance
+func (p *placementChooser) isUsable(clusterMap *clustermap.Map, nodeID uint32, now time.Time) bool {
+	node := clusterMap.Nodes[nodeID]
+	return node != nil && node.State == wire.NodeState_NODE_STATE_UP && !node.IsDraining && !node.IsInMaintenance && !p.isAvoided(nodeID, now)
 }
 
 func (p *placementChooser) countGroups(clusterMap *clustermap.Map) {

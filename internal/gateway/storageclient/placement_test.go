@@ -110,3 +110,48 @@ func TestOnlySmallUploadsAtLevel3GetAChosenPlacement(t *testing.T) {
 		require.Equal(t, testCase.isExpectedChosen, certification.Placement != body.PlacedByHash, "%+v", testCase)
 	}
 }
+
+// newChoosingClient avoids the nodes in *avoidedIDs. It returns the first choice of certification.
+func newChoosingClient(avoidedIDs *[]uint32, certification *Certification) (*Client, placementChoice) {
+	clusterMap := buildPlacementMap()
+	clusterMap.Epoch, clusterMap.Settings = 1, &wire.Settings{FeatureLevel: release.FeatureLevel3}
+	isAvoided := func(nodeID uint32, _ time.Time) bool { return slices.Contains(*avoidedIDs, nodeID) }
+	c := &Client{Base: &node.Base{Maps: clustermap.NewHolder()}, placements: newPlacementChooser(1, isAvoided)}
+	c.Maps.Publish(clusterMap)
+	defer c.placements.endRound()
+	return c, c.placeBody(certification)
+}
+
+func TestNextRoundKeepsThePlacementWhileItsHoldersCanBeOfUse(t *testing.T) {
+	for _, testCase := range []struct {
+		receiptCount, avoidedCount int // the first and the last members
+		isExpectedKept             bool
+	}{{2, 0, true}, {2, 3, true}, {1, 1, true}, {1, 2, false}, {0, 0, false}} {
+		var avoidedIDs []uint32
+		certification := &Certification{Upload: &Upload{Size: 1}}
+		c, first := newChoosingClient(&avoidedIDs, certification)
+		avoidedIDs = first.members[len(first.members)-testCase.avoidedCount:]
+		for _, nodeID := range first.members[:testCase.receiptCount] {
+			certification.receipts = append(certification.receipts, &wire.Receipt{NodeId: nodeID})
+		}
+		require.Equal(t, testCase.isExpectedKept, c.placeBody(certification).placement == first.placement, "%+v", testCase)
+		if testCase.isExpectedKept {
+			require.Equal(t, first.members[:testCase.receiptCount], certification.holders)
+		} else {
+			require.Empty(t, certification.holders)
+		}
+	}
+}
+
+// In an overload all nodes are slow, and none is avoided. Another round would add to it.
+func TestSlowRoundLeavesOnlyAGroupWithTooFewUsableMembers(t *testing.T) {
+	var avoidedIDs []uint32
+	certification := &Certification{Upload: &Upload{Size: 1}}
+	c, choice := newChoosingClient(&avoidedIDs, certification)
+	round := &storeRound{ref: certification.getBodyRef()}
+	round.timing.StartedAt = time.Now().Add(-time.Second)
+	for avoidedCount, isExpectedOver := range []bool{false, false, true, true} {
+		avoidedIDs = choice.members[:avoidedCount]
+		require.Equal(t, isExpectedOver, c.isRoundOver(round, choice, 0, time.Now().Add(time.Hour)), "avoidedCount=%d", avoidedCount)
+	}
+}
