@@ -1427,6 +1427,7 @@ components:
         requests_per_second: {type: integer, format: int64}
         history_bytes: {type: integer, format: int64, description: "The keys, values and metadata in the history, if there are any."}
         requests: {$ref: "#/components/schemas/RequestCounts"}
+        byte_hours: {type: integer, format: int64, description: "With `requests`: the sum of the value and history bytes over time."}
     VersionPage:
       type: object
       required: [versions, complete_since, cursor]
@@ -1649,6 +1650,8 @@ components:
         list_count: {type: integer, format: int64}
         received_bytes: {type: integer, format: int64}
         sent_bytes: {type: integer, format: int64}
+        read_key_count: {type: integer, format: int64, description: "read_count with a bulk request counted once for each key."}
+        written_key_count: {type: integer, format: int64, description: "write_count with a bulk request counted once for each key."}
     TenantUsage:
       type: object
       required: [id, name, state, requests, storage]
@@ -1657,6 +1660,7 @@ components:
         name: {type: string}
         state: {type: string, enum: [active, deleted]}
         requests: {$ref: "#/components/schemas/RequestCounts"}
+        byte_hours: {type: integer, format: int64, description: "The sum of the value and history bytes over time."}
         storage: {allOf: [{$ref: "#/components/schemas/Usage"}], nullable: true, description: "Null if an index group did not answer."}
     UsagePage:
       type: object

@@ -102,6 +102,8 @@ type Usage struct {
 	RequestsPerSecond uint32 `json:"requests_per_second"`
 	// Requests has the billed totals since the tenant's creation. Only GetUsageWithRequests sets it.
 	Requests *RequestCounts `json:"requests,omitempty"`
+	// ByteHours is the sum of ValueBytes and HistoryBytes over time. Only GetUsageWithRequests sets it.
+	ByteHours uint64 `json:"byte_hours,omitempty"`
 }
 
 // RequestCounts counts a tenant's requests, and the bytes of their bodies and of their responses' bodies.
@@ -111,6 +113,9 @@ type RequestCounts struct {
 	ListCount     uint64 `json:"list_count"`
 	ReceivedBytes uint64 `json:"received_bytes"`
 	SentBytes     uint64 `json:"sent_bytes"`
+	// ReadKeyCount and WrittenKeyCount are ReadCount and WriteCount with a bulk request counted once for each key.
+	ReadKeyCount    uint64 `json:"read_key_count"`
+	WrittenKeyCount uint64 `json:"written_key_count"`
 }
 
 // Client acts for the tenant of one token. It is safe for concurrent use and keeps connections open, so share one.
@@ -142,7 +147,7 @@ func (c *Client) GetUsage(ctx context.Context) (*Usage, error) {
 	return getJSON[Usage](ctx, c, "/v1/usage")
 }
 
-// GetUsageWithRequests is GetUsage with Usage.Requests. It also needs the root group.
+// GetUsageWithRequests is GetUsage with Usage.Requests and Usage.ByteHours. It also needs the root group.
 func (c *Client) GetUsageWithRequests(ctx context.Context) (*Usage, error) {
 	return getJSON[Usage](ctx, c, "/v1/usage?requests=true")
 }

@@ -63,3 +63,19 @@ With the workloads' 40,000 tenants, `small` and `mixed` had a get p99 of 100 to 
 Reporting quiet tenants less often would divide the work by about 8 (calculated). It was rejected, because a killed gateway would lose more than the documented 6 s of counts.
 One record per entry in place of one per tenant would remove most of the rest, but changes the stored format.
 Gateways whose clocks differ by over 250 ms share no entries, which costs log space and no counts.
+
+## Keys of bulk requests, and byte-hours
+
+A bulk put of 1,000 keys was billed as one write. The old fields had to keep their meaning, so the totals gain the *further* keys of each bulk request, and the API adds them to the request counts.
+Totals from before feature level 3 thus need no migration, and a column of zeros is omitted, so entries below that level are byte for byte those of 33871786.
+
+| where a gateway counts the further keys | `BenchmarkAdd` with 40,000 tenants, 3 alternating runs on a saturated host |
+|---|---|
+| before | 90, 196 and 184 ns |
+| three more fields in every slot (176 bytes in place of 128) | 170, 292 and 298 ns |
+
+The guess had been 10 ns. So the further keys have overflow slots of their own, whose kind takes the unused half of the report number. The file keeps its layout, and a killed gateway's counts survive the upgrade.
+
+Byte-hours are samples. Every 5 s of the root group's clock, its leader measures one of the 11 partitions and bills it for 55 s, so no entry has all tenants.
+A replicated cursor for exactly-once sampling was considered and is unnecessary: a new leader's clock continues from the last entry, and it starts with the next turn. A failover can thus lose one sample, and never repeats one.
+Integrating in each index group's apply would be exact, but would add work to every write and have to follow range moves.

@@ -23,6 +23,8 @@ type TenantUsage struct {
 	State string `json:"state"`
 	// Requests has totals since the tenant's creation.
 	Requests RequestCounts `json:"requests"`
+	// ByteHours is the sum of the value and history bytes over time.
+	ByteHours uint64 `json:"byte_hours"`
 	// Storage is nil if one of the tenant's index groups did not answer.
 	Storage *Usage `json:"storage"`
 }

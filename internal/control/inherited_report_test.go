@@ -34,7 +34,7 @@ func TestInheritedRequestReportCountsOnce(t *testing.T) {
 		require.NoError(t, err)
 	}
 	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
-	require.Equal(t, api.RequestCounts{ReadCount: 1111}, usage.Tenants[0].Requests)
+	require.Equal(t, api.RequestCounts{ReadCount: 1111, ReadKeyCount: 1111}, usage.Tenants[0].Requests)
 }
 
 func TestCountsFromAnOldCopyOfTheFileAreNotAddedAgain(t *testing.T) {
@@ -55,7 +55,7 @@ func TestCountsFromAnOldCopyOfTheFileAreNotAddedAgain(t *testing.T) {
 		require.NoError(t, err)
 	}
 	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
-	require.Equal(t, api.RequestCounts{ReadCount: 111}, usage.Tenants[0].Requests)
+	require.Equal(t, api.RequestCounts{ReadCount: 111, ReadKeyCount: 111}, usage.Tenants[0].Requests)
 }
 
 func TestCountsFromACopyOfANewFileAreAddedOnce(t *testing.T) {
@@ -114,7 +114,7 @@ func TestInheritedFirstReportOfANewFileCountsOnce(t *testing.T) {
 		require.NoError(t, err)
 	}
 	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
-	require.Equal(t, api.RequestCounts{ReadCount: 111}, usage.Tenants[0].Requests)
+	require.Equal(t, api.RequestCounts{ReadCount: 111, ReadKeyCount: 111}, usage.Tenants[0].Requests)
 }
 
 func TestLeaderWithoutAQuorumDropsNoInheritedReport(t *testing.T) {

@@ -67,7 +67,7 @@ func (n *controlNode) leadTerm(ctx context.Context, replica *rootReplica, term u
 	for l.proposer.propose(ctx, 0) != nil && l.isCurrent() && ctx.Err() == nil {
 		pace.Sleep(ctx, fencePollInterval)
 	}
-	for _, task := range []func(context.Context){l.ExecutePlans, l.ExecuteFences, l.enforceQuotas, l.maintainHistories, l.purgeTenants, l.repeatLostDeletions, l.Mover.Run} {
+	for _, task := range []func(context.Context){l.ExecutePlans, l.ExecuteFences, l.enforceQuotas, l.meterStorage, l.maintainHistories, l.purgeTenants, l.repeatLostDeletions, l.Mover.Run} {
 		tasks.Go(func() { task(ctx) })
 	}
 	n.Logger.Info("leading the root group", "term", term, "epoch", l.GetState().Map.Epoch)

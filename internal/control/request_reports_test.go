@@ -40,5 +40,5 @@ func TestRepeatedRequestReportCountsOnce(t *testing.T) {
 	require.NoError(t, sendReport(testTimeout, incarnation, 1, true))
 	require.NoError(t, sendReport(testTimeout, incarnation, 2, true))
 	usage := callAdmin[api.UsagePage](c, http.StatusOK, http.MethodGet, "/usage", "")
-	require.Equal(t, api.RequestCounts{ReadCount: 2}, usage.Tenants[0].Requests)
+	require.Equal(t, api.RequestCounts{ReadCount: 2, ReadKeyCount: 2}, usage.Tenants[0].Requests)
 }

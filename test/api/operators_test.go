@@ -85,6 +85,7 @@ func startGateway(t *testing.T) {
 func TestUsageIsExactAcrossRestartsOfTheGateway(t *testing.T) {
 	n := createNamespace(t)
 	var expected admin.RequestCounts
+	var roundCount uint64
 	send := func(count *uint64, status int, request *http.Request, isChunked bool) {
 		*count, expected.ReceivedBytes = *count+1, expected.ReceivedBytes+uint64(request.ContentLength)
 		if isChunked {
@@ -113,6 +114,12 @@ func TestUsageIsExactAcrossRestartsOfTheGateway(t *testing.T) {
 		send(&expected.ListCount, 200, newRequest(t, n.Token, "GET", "/v1/keys", ""), false)
 		send(&expected.ListCount, 200, n.newRequest(t, "GET", "/keys", ""), false)
 		requireStatus(t, 409, newRequest(t, n.Token, "PUT", "/v1/keys/uncounted", "v", "X-Write-Deadline", "none"))
+
+		send(&expected.WriteCount, 200, n.newRequest(t, "PUT", "/bulk", `[{"key": "a", "value": ""}, {"key": "b", "value": ""}]`), false)
+		send(&expected.ReadCount, 200, n.newRequest(t, "POST", "/bulk/get", `{"keys": ["a", "b", "c", "d", "e"]}`), false)
+		send(&expected.WriteCount, 200, n.newRequest(t, "POST", "/bulk/delete", `["a", "b", "c"]`), false)
+		roundCount++
+		expected.ReadKeyCount, expected.WrittenKeyCount = expected.ReadCount+4*roundCount, expected.WriteCount+(1+2)*roundCount
 	}
 	sendRequests()
 	require.NoError(t, cluster.StopNodes(t.Context(), "gateway-0"))

@@ -297,11 +297,21 @@ export class Client {
     return this.#transport.sendCall({ method: "POST", target: "/v1/tokens", headers: buildWriteHeaders({}), body, signal: options.signal, readResponse });
   }
 
-  /** Returns the tenant's billed requests and bytes since its creation. */
+  /** Returns the tenant's billed requests, keys, bytes and byte-hours since its creation. */
   async getRequestCounts(options: RequestOptions = {}): Promise<RequestCounts> {
     const readResponse = async (response: Response) => {
-      const { requests } = (await response.json()) as { requests: Record<"read_count" | "write_count" | "list_count" | "received_bytes" | "sent_bytes", number> };
-      return { readCount: requests.read_count, writeCount: requests.write_count, listCount: requests.list_count, receivedBytes: requests.received_bytes, sentBytes: requests.sent_bytes };
+      type Field = "read_count" | "write_count" | "list_count" | "received_bytes" | "sent_bytes" | "read_key_count" | "written_key_count";
+      const { requests, byte_hours: byteHours } = (await response.json()) as { requests: Record<Field, number>; byte_hours: number };
+      return {
+        readCount: requests.read_count,
+        writeCount: requests.write_count,
+        listCount: requests.list_count,
+        receivedBytes: requests.received_bytes,
+        sentBytes: requests.sent_bytes,
+        readKeyCount: requests.read_key_count,
+        writtenKeyCount: requests.written_key_count,
+        byteHours,
+      };
     };
     return this.#transport.sendCall({ method: "GET", target: "/v1/usage?requests=true", signal: options.signal, readResponse });
   }

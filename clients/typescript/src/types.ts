@@ -198,6 +198,12 @@ export interface RequestCounts {
   listCount: number;
   receivedBytes: number;
   sentBytes: number;
+  /** `readCount` with a bulk request counted once for each key. */
+  readKeyCount: number;
+  /** `writeCount` with a bulk request counted once for each key. */
+  writtenKeyCount: number;
+  /** The sum of the value and history bytes over time. */
+  byteHours: number;
 }
 
 export interface ChangeOptions extends RequestOptions {

@@ -199,7 +199,7 @@ test("usage counts the stored keys", { timeout: 60_000 }, async (context) => {
     await sleepFor(100, undefined, { signal: context.signal });
   }
   assert.deepEqual(await client.getUsage(), { keyCount: 1, valueBytes: 5, historyBytes: 0, quotaBytes: 0, requestsPerSecond: 0 });
-  assert.deepEqual(Object.values(await client.getRequestCounts()).map(Number.isInteger), Array(5).fill(true));
+  assert.deepEqual(Object.values(await client.getRequestCounts()).map(Number.isInteger), Array(8).fill(true));
 });
 
 test("conditions are enforced", async () => {

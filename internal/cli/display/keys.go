@@ -119,6 +119,9 @@ func AddUsage(table *Table, usage *client.Usage) {
 		table.AddRow("lists", requests.ListCount)
 		table.AddRow("received", humanize.IBytes(requests.ReceivedBytes))
 		table.AddRow("sent", humanize.IBytes(requests.SentBytes))
+		table.AddRow("keys read", requests.ReadKeyCount)
+		table.AddRow("keys written", requests.WrittenKeyCount)
+		table.AddRow("stored", formatByteHours(usage.ByteHours))
 	}
 }
 

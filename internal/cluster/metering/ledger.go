@@ -31,8 +31,11 @@ type reportHeader struct {
 }
 
 type reportRow struct {
-	Row
-	slotIndex, reportNumber uint64
+	TenantID uint64
+	slotCounts
+	slotIndex    uint32
+	kind         slotKind
+	reportNumber uint64
 }
 
 // storeReport makes the counts of some slots the pending report.
@@ -41,7 +44,8 @@ func (m *Meter) storeReport(slotIndexes []int) {
 	current.reportNumber++
 	rows := make([]reportRow, len(slotIndexes))
 	for rowIndex, slotIndex := range slotIndexes {
-		rows[rowIndex] = reportRow{m.slots.readSlot(slotIndex).Row, uint64(slotIndex), current.reportNumber}
+		state := m.slots.readSlot(slotIndex)
+		rows[rowIndex] = reportRow{state.TenantID, state.slotCounts, uint32(slotIndex), state.kind, current.reportNumber}
 		m.saved.rows[rowIndex].store(rows[rowIndex])
 	}
 	m.lastSequence++
@@ -58,8 +62,8 @@ func (m *Meter) completeReport(rows []reportRow) {
 	current, slotCount := m.saved.ledger.load(), m.slots.countSlots()
 	counts := make([]Row, len(rows))
 	for index, row := range rows {
-		counts[index] = row.Row
-		if !current.pending.isSubtracted && row.slotIndex < uint64(slotCount) { // A full file may have lacked the page.
+		counts[index] = Row{row.TenantID, row.expandCounts(row.kind)}
+		if !current.pending.isSubtracted && row.slotIndex < uint32(slotCount) { // A full file may have lacked the page.
 			m.slots.subtractRow(row)
 		}
 	}

@@ -49,17 +49,17 @@ type Meter struct {
 // NewMeter returns an empty meter. send returns nil once a report is committed.
 func NewMeter(incarnation uint64, send func(context.Context, *wire.RequestReport) error) *Meter {
 	m := &Meter{saved: new(savedCounts), incarnation: incarnation, processStart: readProcessStart(), send: send}
-	m.slots.primary, m.slots.overflowIndexes = &m.saved.slots, map[uint64]int{}
+	m.slots.primary, m.slots.overflowIndexes = &m.saved.slots, map[slotOwner]int{}
 	m.slots.allocatePage = func() *slotPage { return new(slotPage) }
 	return m
 }
 
 // Add counts requests of a tenant. It is safe for concurrent use.
 func (m *Meter) Add(row Row) {
-	if row.Counts == (Counts{}) { // It would occupy an overflow slot that no report frees.
-		return
+	m.slots.addCounts(slotOwner{row.TenantID, requestSlot}, slotCounts{row.ReadCount, row.WriteCount, row.ListCount, row.ReceivedBytes, row.SentBytes})
+	if row.FurtherReadKeyCount > 0 || row.FurtherWrittenKeyCount > 0 {
+		m.slots.addCounts(slotOwner{row.TenantID, furtherKeySlot}, slotCounts{ReadCount: row.FurtherReadKeyCount, WriteCount: row.FurtherWrittenKeyCount})
 	}
-	m.slots.addRow(row)
 	if hasCounts := &m.hasCounts[findPartition(row.TenantID)]; !hasCounts.Load() {
 		hasCounts.Store(true)
 	}
@@ -119,7 +119,7 @@ func (m *Meter) prepareReport(isComplete bool) *wire.RequestReport {
 	return m.pending
 }
 
-// listDueSlots covers the partitions that are due, or all if isComplete is set. A tenant may have two slots.
+// listDueSlots covers the partitions that are due, or all if isComplete is set. A tenant may have several slots.
 func (m *Meter) listDueSlots(isComplete bool) []int {
 	turn := time.Now().Round(reportInterval).UnixNano() / int64(reportInterval)
 	dueCount := turn - m.takenTurn
@@ -139,7 +139,7 @@ func (m *Meter) listDueSlots(isComplete bool) []int {
 
 func (m *Meter) listSlotsWithCounts(isSelected func(tenantID uint64) bool) (indexes []int) {
 	for index := range m.slots.countSlots() {
-		if state := m.slots.readSlot(index); state.Counts != (Counts{}) && isSelected(state.TenantID) {
+		if state := m.slots.readSlot(index); !state.isZero() && isSelected(state.TenantID) {
 			indexes = append(indexes, index)
 		}
 	}

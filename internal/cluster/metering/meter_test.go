@@ -32,7 +32,7 @@ func TestEachRequestIsReportedUnderOneSequenceDespiteLostAnswers(t *testing.T) {
 	for range writerCount {
 		writers.Go(func() {
 			for tenantID := range uint64(tenantCount) {
-				meter.Add(Row{tenantID, Counts{1, 2, 3, 4, 5}})
+				meter.Add(Row{tenantID, Counts{1, 2, 3, 4, 5, 6, 7, 0}})
 			}
 		})
 	}
@@ -50,13 +50,36 @@ func TestEachRequestIsReportedUnderOneSequenceDespiteLostAnswers(t *testing.T) {
 	}
 	require.Len(t, totals.Rows, tenantCount)
 	for _, row := range totals.Rows {
-		require.Equal(t, Counts{4, 8, 12, 16, 20}, row.Counts)
+		require.Equal(t, Counts{4, 8, 12, 16, 20, 24, 28, 0}, row.Counts)
 	}
 }
 
 func TestColumnsOfUnequalLengthAreRefused(t *testing.T) {
 	_, err := DecodeRows(&wire.RequestCounts{TenantIds: []uint64{1}})
 	require.ErrorContains(t, err, "has 0 rows, expected 1")
+}
+
+func TestColumnsOfFeatureLevel3AreAbsentUnlessUsed(t *testing.T) {
+	expected := &wire.RequestCounts{
+		TenantIds: []uint64{1}, ReadCounts: []uint64{2}, WriteCounts: []uint64{0}, ListCounts: []uint64{0}, ReceivedBytes: []uint64{0}, SentBytes: []uint64{0},
+	}
+	require.True(t, expected.EqualVT(EncodeRows(Row{1, Counts{ReadCount: 2}})))
+}
+
+func TestEveryTenantGetsItsByteHoursOncePerCycle(t *testing.T) {
+	tenantIDs, sums := []uint64{1, 1 << 62, 1 << 63, 1<<64 - 1}, map[uint64]uint64{}
+	const hourCount, storedBytes = 11, 7 // A single sample has less than one byte-hour.
+	for offset := range int64(hourCount * time.Hour / StorageTurnLength) {
+		turn := StorageTurn(12_345 + offset)
+		for _, tenantID := range tenantIDs {
+			if turn.HasTenant(tenantID) {
+				sums[tenantID] += turn.ComputeByteHours(storedBytes)
+			}
+		}
+	}
+	for _, tenantID := range tenantIDs {
+		require.EqualValues(t, hourCount*storedBytes, sums[tenantID])
+	}
 }
 
 func BenchmarkAdd(b *testing.B) {

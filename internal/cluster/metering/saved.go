@@ -80,7 +80,7 @@ func (m *Meter) adoptCounts(pages []*slotPage) {
 			if !isUsable {
 				slots[index] = slot{}
 			} else if !slots[index].repair() {
-				slots[index].store(slotState{reportNumber: current.reportNumber})
+				slots[index].store(slotState{reportNumber: uint32(current.reportNumber)})
 				m.damagedRecordCount++
 			}
 		}

@@ -9,10 +9,19 @@ const (
 
 // slotState has the counts of a tenant that are in no report. Its record fills one cache line.
 type slotState struct {
-	Row
+	TenantID uint64
+	slotCounts
 	// reportNumber is that of the last report whose row has been subtracted, so that a repetition has no effect.
-	reportNumber uint64
+	reportNumber uint32
+	kind         slotKind
 }
+
+type slotOwner struct {
+	tenantID uint64
+	kind     slotKind
+}
+
+func (s *slotState) getOwner() slotOwner { return slotOwner{s.TenantID, s.kind} }
 
 type slot = mirrored[slotState]
 
@@ -26,9 +35,9 @@ type slotTable struct {
 	primaryMutexes [256]sync.Mutex
 
 	overflowMutex   sync.Mutex
-	pages           []*slotPage // for the tenants whose primary slot has another's counts
+	pages           []*slotPage // for the tenants whose primary slot has another's counts, and for each furtherKeySlot
 	allocatePage    func() *slotPage
-	overflowIndexes map[uint64]int // by tenant id
+	overflowIndexes map[slotOwner]int
 	freeIndexes     []int
 }
 
@@ -61,32 +70,38 @@ func (t *slotTable) readSlot(index int) slotState {
 	return t.getSlot(index).load()
 }
 
-func (t *slotTable) addRow(row Row) {
-	index := int(row.TenantID % primarySlotCount)
-	mutex := t.getMutex(index)
-	mutex.Lock()
-	isAdded := addToSlot(&t.primary[index], row)
-	mutex.Unlock()
-	if !isAdded {
-		t.overflowMutex.Lock()
-		defer t.overflowMutex.Unlock()
-		addToSlot(t.getSlot(t.assignOverflowIndex(row.TenantID)), row)
+// addCounts ignores zeros, which would occupy an overflow slot that no report frees.
+func (t *slotTable) addCounts(owner slotOwner, counts slotCounts) {
+	if counts.isZero() {
+		return
 	}
+	if owner.kind == requestSlot {
+		index := int(owner.tenantID % primarySlotCount)
+		mutex := t.getMutex(index)
+		mutex.Lock()
+		isAdded := addToSlot(&t.primary[index], owner, counts)
+		if mutex.Unlock(); isAdded {
+			return
+		}
+	}
+	t.overflowMutex.Lock()
+	defer t.overflowMutex.Unlock()
+	addToSlot(t.getSlot(t.assignOverflowIndex(owner)), owner, counts)
 }
 
-func addToSlot(target *slot, row Row) (isAdded bool) {
+func addToSlot(target *slot, owner slotOwner, counts slotCounts) (isAdded bool) {
 	state := &target[0].value
-	if state.TenantID != row.TenantID && state.Counts != (Counts{}) {
+	if state.getOwner() != owner && !state.isZero() {
 		return false
 	}
-	state.TenantID = row.TenantID
-	state.Add(row.Counts)
+	state.TenantID, state.kind = owner.tenantID, owner.kind
+	state.add(counts)
 	target.commit()
 	return true
 }
 
-func (t *slotTable) assignOverflowIndex(tenantID uint64) int {
-	index, isAssigned := t.overflowIndexes[tenantID]
+func (t *slotTable) assignOverflowIndex(owner slotOwner) int {
+	index, isAssigned := t.overflowIndexes[owner]
 	if isAssigned {
 		return index
 	}
@@ -95,7 +110,7 @@ func (t *slotTable) assignOverflowIndex(tenantID uint64) int {
 	}
 	last := len(t.freeIndexes) - 1
 	index, t.freeIndexes = t.freeIndexes[last], t.freeIndexes[:last]
-	t.overflowIndexes[tenantID] = index
+	t.overflowIndexes[owner] = index
 	return index
 }
 
@@ -103,10 +118,10 @@ func (t *slotTable) assignOverflowIndex(tenantID uint64) int {
 func (t *slotTable) appendPage(page *slotPage) {
 	for offset := range page {
 		index := primarySlotCount + len(t.pages)*pageSlotCount + offset
-		if state := page[offset].load(); state.Counts == (Counts{}) {
+		if state := page[offset].load(); state.isZero() {
 			t.freeIndexes = append(t.freeIndexes, index)
 		} else {
-			t.overflowIndexes[state.TenantID] = index
+			t.overflowIndexes[state.getOwner()] = index
 		}
 	}
 	t.pages = append(t.pages, page)
@@ -120,14 +135,14 @@ func (t *slotTable) subtractRow(row reportRow) {
 	defer mutex.Unlock()
 	target := t.getSlot(index)
 	state := target.load()
-	if state.reportNumber >= row.reportNumber {
+	if state.reportNumber >= uint32(row.reportNumber) {
 		return
 	}
-	state.subtract(row.Counts)
-	state.reportNumber = row.reportNumber
+	state.subtract(row.slotCounts)
+	state.reportNumber = uint32(row.reportNumber)
 	target.store(state)
-	if index >= primarySlotCount && state.Counts == (Counts{}) {
-		delete(t.overflowIndexes, state.TenantID)
+	if index >= primarySlotCount && state.isZero() {
+		delete(t.overflowIndexes, state.getOwner())
 		t.freeIndexes = append(t.freeIndexes, index)
 	}
 }

@@ -8,11 +8,26 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
-// Counts has the fields of admin.RequestCounts.
-type Counts struct{ ReadCount, WriteCount, ListCount, ReceivedBytes, SentBytes uint64 }
+// Counts is what a tenant is billed for.
+type Counts struct {
+	ReadCount, WriteCount, ListCount, ReceivedBytes, SentBytes uint64
+	// The rest is 0 below feature level 3. The further keys are those of each bulk request beyond its first.
+	FurtherReadKeyCount, FurtherWrittenKeyCount uint64
+	// ByteHours comes from the root leader, not from gateways.
+	ByteHours uint64
+}
+
+// DescribeRequests returns the form that the APIs show.
+func (c Counts) DescribeRequests() client.RequestCounts {
+	return client.RequestCounts{
+		ReadCount: c.ReadCount, WriteCount: c.WriteCount, ListCount: c.ListCount, ReceivedBytes: c.ReceivedBytes, SentBytes: c.SentBytes,
+		ReadKeyCount: c.ReadCount + c.FurtherReadKeyCount, WrittenKeyCount: c.WriteCount + c.FurtherWrittenKeyCount,
+	}
+}
 
 // Add adds other to c.
 func (c *Counts) Add(other Counts) {
@@ -21,10 +36,9 @@ func (c *Counts) Add(other Counts) {
 	c.ListCount += other.ListCount
 	c.ReceivedBytes += other.ReceivedBytes
 	c.SentBytes += other.SentBytes
-}
-
-func (c *Counts) subtract(other Counts) {
-	c.Add(Counts{-other.ReadCount, -other.WriteCount, -other.ListCount, -other.ReceivedBytes, -other.SentBytes})
+	c.FurtherReadKeyCount += other.FurtherReadKeyCount
+	c.FurtherWrittenKeyCount += other.FurtherWrittenKeyCount
+	c.ByteHours += other.ByteHours
 }
 
 func (c *Counts) sumRequests() uint64 { return c.ReadCount + c.WriteCount + c.ListCount }
@@ -65,7 +79,7 @@ func SelectBusiest(rows []Row, limit int) []Row {
 
 // EncodeRows returns rows as columns.
 func EncodeRows(rows ...Row) *wire.RequestCounts {
-	const columnCount = 6
+	const columnCount = 9
 	unused := make([]uint64, columnCount*len(rows))
 	buildColumn := func(getField func(*Row) uint64) (column []uint64) {
 		column, unused = unused[:len(rows):len(rows)], unused[len(rows):]
@@ -74,6 +88,13 @@ func EncodeRows(rows ...Row) *wire.RequestCounts {
 		}
 		return column
 	}
+	// Below feature level 3, the encoding thus equals that of the previous release.
+	buildOptionalColumn := func(getField func(*Row) uint64) []uint64 {
+		if column := buildColumn(getField); len(column) > 0 && slices.Max(column) > 0 {
+			return column
+		}
+		return nil
+	}
 	return &wire.RequestCounts{
 		TenantIds:     buildColumn(func(row *Row) uint64 { return row.TenantID }),
 		ReadCounts:    buildColumn(func(row *Row) uint64 { return row.ReadCount }),
@@ -81,20 +102,37 @@ func EncodeRows(rows ...Row) *wire.RequestCounts {
 		ListCounts:    buildColumn(func(row *Row) uint64 { return row.ListCount }),
 		ReceivedBytes: buildColumn(func(row *Row) uint64 { return row.ReceivedBytes }),
 		SentBytes:     buildColumn(func(row *Row) uint64 { return row.SentBytes }),
+
+		FurtherReadKeyCounts:    buildOptionalColumn(func(row *Row) uint64 { return row.FurtherReadKeyCount }),
+		FurtherWrittenKeyCounts: buildOptionalColumn(func(row *Row) uint64 { return row.FurtherWrittenKeyCount }),
+		ByteHours:               buildOptionalColumn(func(row *Row) uint64 { return row.ByteHours }),
 	}
 }
 
 // DecodeRows is the inverse of EncodeRows.
 func DecodeRows(c *wire.RequestCounts) ([]Row, error) {
 	rows := make([]Row, len(c.GetTenantIds()))
-	for _, column := range [][]uint64{c.GetReadCounts(), c.GetWriteCounts(), c.GetListCounts(), c.GetReceivedBytes(), c.GetSentBytes()} {
-		if len(column) != len(rows) {
-			return nil, fmt.Errorf("a column of request counts has %d rows, expected %d", len(column), len(rows))
+	var err error
+	decodeColumn := func(column []uint64, isOptional bool, getField func(*Row) *uint64) {
+		if len(column) != len(rows) && (!isOptional || len(column) > 0) {
+			err = fmt.Errorf("a column of request counts has %d rows, expected %d", len(column), len(rows))
+			return
+		}
+		for index, value := range column {
+			*getField(&rows[index]) = value
 		}
 	}
-	for index := range rows {
-		counts := Counts{c.ReadCounts[index], c.WriteCounts[index], c.ListCounts[index], c.ReceivedBytes[index], c.SentBytes[index]}
-		rows[index] = Row{c.TenantIds[index], counts}
+	decodeColumn(c.GetTenantIds(), false, func(row *Row) *uint64 { return &row.TenantID })
+	decodeColumn(c.GetReadCounts(), false, func(row *Row) *uint64 { return &row.ReadCount })
+	decodeColumn(c.GetWriteCounts(), false, func(row *Row) *uint64 { return &row.WriteCount })
+	decodeColumn(c.GetListCounts(), false, func(row *Row) *uint64 { return &row.ListCount })
+	decodeColumn(c.GetReceivedBytes(), false, func(row *Row) *uint64 { return &row.ReceivedBytes })
+	decodeColumn(c.GetSentBytes(), false, func(row *Row) *uint64 { return &row.SentBytes })
+	decodeColumn(c.GetFurtherReadKeyCounts(), true, func(row *Row) *uint64 { return &row.FurtherReadKeyCount })
+	decodeColumn(c.GetFurtherWrittenKeyCounts(), true, func(row *Row) *uint64 { return &row.FurtherWrittenKeyCount })
+	decodeColumn(c.GetByteHours(), true, func(row *Row) *uint64 { return &row.ByteHours })
+	if err != nil {
+		return nil, err
 	}
 	return rows, nil
 }

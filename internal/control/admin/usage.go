@@ -62,7 +62,7 @@ func (c *call) describeUsage(tenantIDs []uint64) []api.TenantUsage {
 			continue
 		}
 		described := c.describeTenant(tenant)
-		row := api.TenantUsage{ID: described.ID, Name: described.Name, State: described.State, Requests: api.RequestCounts(requests)}
+		row := api.TenantUsage{ID: described.ID, Name: described.Name, State: described.State, Requests: requests.DescribeRequests(), ByteHours: requests.ByteHours}
 		if stored := storage[tenantID]; stored.IsComplete {
 			row.Storage = &api.Usage{KeyCount: stored.KeyCount, ValueBytes: stored.ValueBytes, HistoryBytes: stored.HistoryBytes}
 		}
@@ -74,7 +74,7 @@ func (c *call) describeUsage(tenantIDs []uint64) []api.TenantUsage {
 func (c *call) listBusiestTenants() (busiest []api.BusyTenant) {
 	for _, row := range c.state.Requests.ListBusiest(c.leader.GetClockMs(), busiestTenantCount) {
 		if tenant := c.state.Tenants.FindByID(row.TenantID); tenant != nil {
-			busiest = append(busiest, api.BusyTenant{Name: tenant.Name, Requests: api.RequestCounts(row.Counts)})
+			busiest = append(busiest, api.BusyTenant{Name: tenant.Name, Requests: row.DescribeRequests()})
 		}
 	}
 	return busiest

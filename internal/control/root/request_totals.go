@@ -120,7 +120,9 @@ func (t *transaction) addRequestCounts(command *AddRequestCounts) error {
 		r.lastReports[report.NodeId], t.addedReports = report, append(t.addedReports, report)
 	}
 	r.expireRecentRows(t.Header.ClockMs)
-	r.recent = append(r.recent, recentRows{t.Header.ClockMs, metering.SelectBusiest(added, maxRecentRowCount)})
+	if len(command.ReportIds) > 0 { // The others have only byte-hours.
+		r.recent = append(r.recent, recentRows{t.Header.ClockMs, metering.SelectBusiest(added, maxRecentRowCount)})
+	}
 	return nil
 }
 

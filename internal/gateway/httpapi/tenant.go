@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/corvane/certkv/client"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/encoding/atomicjson"
 	"github.com/corvane/certkv/internal/encoding/attribute"
@@ -175,7 +174,7 @@ func serveUsage(exchange *httpserver.Exchange, operation *gateway.Operation, ten
 		if err != nil {
 			return err
 		}
-		content["requests"] = client.RequestCounts(totals)
+		content["requests"], content["byte_hours"] = totals.DescribeRequests(), totals.ByteHours
 	}
 	if err := operation.CheckRevocation(httpio.GetBearerToken(exchange)); err != nil {
 		return err

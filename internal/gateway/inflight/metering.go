@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/metering"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/platform/fileutil"
@@ -57,6 +58,12 @@ func (r *Request) SetBilledCounts(readCount, writeCount int) {
 	r.billedReadCount, r.billedWriteCount = readCount, writeCount
 }
 
+// ChargeBulkKeys counts each key of a bulk request against the tenant's rate limit, and in its key counts if it succeeds.
+func (r *Request) ChargeBulkKeys(keyCount int) {
+	r.bulkKeyCount = keyCount
+	r.ChargeRequests(keyCount - 1)
+}
+
 // meterRequest counts only a request that got an answer about its keys. A client repeats the others.
 func (r *Request) meterRequest(outcome Outcome) {
 	status := outcome.Status
@@ -69,6 +76,13 @@ func (r *Request) meterRequest(outcome Outcome) {
 	}
 	counts := metering.Counts{
 		ReadCount: byKind[KindRead], WriteCount: byKind[KindWrite], ListCount: byKind[KindList], ReceivedBytes: uint64(outcome.ReceivedBytes),
+	}
+	if r.bulkKeyCount > 1 && r.admitter.Maps.Get().HasFeatureLevel(release.FeatureLevel3) {
+		if outcome.Kind == KindWrite {
+			counts.FurtherWrittenKeyCount = uint64(r.bulkKeyCount - 1)
+		} else {
+			counts.FurtherReadKeyCount = uint64(r.bulkKeyCount - 1)
+		}
 	}
 	if status < http.StatusMultipleChoices {
 		counts.SentBytes = uint64(outcome.SentBytes)

@@ -59,6 +59,7 @@ type Request struct {
 
 	callerDeadline                    time.Time // zero without SetTimeout
 	billedReadCount, billedWriteCount int       // 0 unless the request counts once for each key
+	bulkKeyCount                      int       // 0 unless ChargeBulkKeys was called
 	hasKey                            bool
 	isResumed                         bool
 
@@ -76,7 +77,7 @@ type Request struct {
 func (r *Request) Begin(admitter *Admitter, task *eventloop.Task, input Input, startedAt time.Time) {
 	r.admitter, r.Task, r.Input, r.StartedAt = admitter, task, input, startedAt
 	r.timing, r.Tenant, r.callerDeadline, r.isResumed = timing{}, clustermap.Account{}, time.Time{}, false
-	r.billedReadCount, r.billedWriteCount = 0, 0
+	r.billedReadCount, r.billedWriteCount, r.bulkKeyCount = 0, 0, 0
 	r.updateDeadline()
 	admitter.Loop.Pacing.CountRequests(1)
 }

@@ -28,7 +28,7 @@ func (r *Reader) GetMany(keys [][]byte, maxBytes, minReservation int) ([]BulkIte
 		return nil, err
 	}
 	if minReservation == 0 {
-		r.request.ChargeRequests(len(keys) - 1)
+		r.request.ChargeBulkKeys(len(keys))
 	}
 	if err := r.request.WaitForShare(admission.SizedWork, admission.Cost(len(keys))*admission.ReadCost); err != nil {
 		return nil, err

@@ -44,7 +44,7 @@ func (w *Writer) WriteMany(writes []BulkWrite) error {
 			return err
 		}
 	}
-	w.request.ChargeRequests(len(writes) - 1)
+	w.request.ChargeBulkKeys(len(writes))
 	if err := w.request.ConfirmValidity(); err != nil {
 		return err
 	}

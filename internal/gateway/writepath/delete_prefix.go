@@ -64,7 +64,7 @@ func (w *Writer) DeleteVersions(versions []KeyVersion) (int64, error) {
 	if err := w.request.ConfirmValidity(); err != nil || len(versions) == 0 {
 		return 0, err
 	}
-	w.request.ChargeRequests(len(versions) - 1)
+	w.request.ChargeBulkKeys(len(versions))
 	var deletedCount atomic.Int64
 	err := w.runWorkers(inflight.StageIndex, len(versions), func(worker Writer, index int) error {
 		worker.paceBulkWrite(&BulkWrite{IsDelete: true})
