@@ -76,6 +76,7 @@ Each file records one design decision: the problem, every option with its number
 - [index-commit-pacing](index-commit-pacing.md): pacing a group's log entries
 - [control-rounds](control-rounds.md): the cost of read and write rounds, one group per cell, and asynchronous syncs
 - [index-cpu](index-cpu.md): the CPU per put and per uncached lookup
+- [lookup-misses](lookup-misses.md): tables of their own for the heads
 - [small-value-copies](small-value-copies.md): copies of small values beside the head
 - [list-pages](list-pages.md): caching and packing list pages
 - [background-work](background-work.md): background work in a large group

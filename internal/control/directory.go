@@ -19,6 +19,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/credentials"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/consensus"
+	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/platform/fileutil"
 )
 
@@ -58,7 +59,18 @@ func InitializeDirectory(dataDirectory string, nodeCredentials *credentials.Node
 }
 
 func newHostOptions(dataDirectory string, identity credentials.Identity, logger *slog.Logger) consensus.Options {
-	return consensus.Options{Directory: filepath.Join(dataDirectory, replicasName), ClusterID: identity.ClusterID.String(), NodeID: identity.NodeID, Logger: logger}
+	return consensus.Options{
+		Directory: filepath.Join(dataDirectory, replicasName), ClusterID: identity.ClusterID.String(), NodeID: identity.NodeID,
+		Logger: logger, GetLookupKind: GetLookupKind,
+	}
+}
+
+// GetLookupKind is consensus.Options.GetLookupKind. The root group answers from memory.
+func GetLookupKind(groupID uint32) byte {
+	if groupID == clustermap.RootGroupID {
+		return 0
+	}
+	return store.HeadPrefix
 }
 
 func saveMap(dataDirectory string, clusterID credentials.ClusterID, current *clustermap.Map) error {

@@ -139,7 +139,7 @@ func (w *world) buildHostOptions(n *node) consensus.Options {
 	options := consensus.Options{
 		Directory: dataDirectory, ClusterID: "simulation", NodeID: n.id, FS: n.disk.files, Transport: w.Transport(n.id), Runtime: consensustest.ReplayableRuntime{Runtime: w.Runtime(n.machineID)},
 		WallClock: func() time.Time { return w.readWallClock(n) }, Logger: w.newLogger(n.name),
-		BlockCacheBytes: 1 << 20, MemTableBytes: 4 << 20, LogFileBytes: 64 << 10, FileChunkCount: 6, ScanWorkerCount: 2,
+		BlockCacheBytes: 1 << 20, MemTableBytes: 4 << 20, LogFileBytes: 64 << 10, FileChunkCount: 6, ScanWorkerCount: 2, GetLookupKind: control.GetLookupKind,
 	}
 	if w.hasSmallLog {
 		// A few kilobytes then cause log rotation, truncation and snapshots of several chunks.

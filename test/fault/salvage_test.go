@@ -43,10 +43,25 @@ func (s *scenario) zeroFilePart(path string, byteCount int, getOffset func(size 
 	require.NoError(s.t, os.WriteFile(path, data, 0o600))
 }
 
-// damageNewestTable damages a stopped voter's table at percent of its size.
-func (s *scenario) damageNewestTable(name string, groupID uint32, percent, byteCount int) {
-	paths := s.listReplicaFiles(name, fmt.Sprintf("state/%d-*/*.sst", groupID))
-	s.zeroFilePart(paths[len(paths)-1], byteCount, func(size int) int { return size * percent / 100 })
+// damageNewestFlush damages the tables of a stopped voter's last flush at percent of their total size. An index group
+// writes three: the records before the heads, the heads, and the rest.
+func (s *scenario) damageNewestFlush(name string, group admin.Group, percent, byteCount int) {
+	paths, tableCount := s.listReplicaFiles(name, fmt.Sprintf("state/%d-*/*.sst", group.ID)), 1
+	if group.Kind == admin.GroupIndex {
+		tableCount = min(3, len(paths))
+	}
+	paths = paths[len(paths)-tableCount:]
+	sizes, totalSize := make([]int, tableCount), 0
+	for index, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(s.t, err)
+		sizes[index], totalSize = int(info.Size()), totalSize+int(info.Size())
+	}
+	index, offset := 0, totalSize*percent/100
+	for ; offset >= sizes[index]; index++ {
+		offset -= sizes[index]
+	}
+	s.zeroFilePart(paths[index], byteCount, func(int) int { return offset })
 }
 
 // damageLogStart keeps a salvage from replaying the whole history of a young cluster.
@@ -142,7 +157,7 @@ func runLosslessSalvage(t *testing.T, selectDamaged func([]admin.Group) []admin.
 		s.KillNodes(controlNodes...)
 		for _, group := range selectDamaged(groups) {
 			for index, name := range group.Voters {
-				s.damageNewestTable(name, group.ID, 15*index, 16)
+				s.damageNewestFlush(name, group, 15*index, 16)
 			}
 			report, _ := s.salvageGroup(group)
 			require.Contains(t, report, "Nothing is lost.")
@@ -183,9 +198,9 @@ func TestSalvageLosesOnlyKeysThatNoReplicaHolds(t *testing.T) {
 		s.KillNodes(controlNodes...)
 		for index, name := range group.Voters {
 			s.damageLogStart(name)
-			s.damageNewestTable(name, group.ID, 8+3*index, 16)
-			s.damageNewestTable(name, group.ID, 4, 2000)    // journal records
-			s.damageNewestTable(name, group.ID, 24, 16<<10) // heads
+			s.damageNewestFlush(name, group, 8+3*index, 16)
+			s.damageNewestFlush(name, group, 4, 2000)    // journal records
+			s.damageNewestFlush(name, group, 24, 16<<10) // heads
 		}
 		// A start sets aside each damaged log, and with it the stores of all groups.
 		s.StartNodes(controlNodes...)

@@ -4,6 +4,7 @@ import glob
 import http.client
 import json
 import os
+import pathlib
 import re
 import resource
 import select
@@ -354,6 +355,11 @@ class Cluster:
         paths = sorted(glob.glob(f"{self.get_data_directory(name)}/replicas/state/{FIRST_INDEX_GROUP}-*/{pattern}"))
         require_setup(paths, f"node={name} has no index file with pattern={pattern}")
         return paths
+
+    def find_index_table(self, name, content):
+        """Returns the newest table of find_index_files that has the bytes content, or else the newest one."""
+        paths = [pathlib.Path(path) for path in self.find_index_files(name, "*.sst")]
+        return next((path for path in reversed(paths) if content in path.read_bytes()), paths[-1])
 
     def get_last_log_line(self, name):
         return self.read_file(f"{name}.stderr").strip().rpartition("\n")[2].replace(self.directory + "/", "")[-200:]

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -16,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/corvane/certkv/internal/control/index/state"
 	"github.com/corvane/certkv/internal/control/index/store"
 	"github.com/corvane/certkv/internal/platform/pace"
 )
@@ -107,6 +110,9 @@ func overwriteKeys(db *pebble.DB) {
 			if writes.MoveTo(batch); *bufferedCount > 0 {
 				buffer.moveTo(batch)
 			}
+			if *hasJournal {
+				writeJournal(batch, uint64(count / *batchSize))
+			}
 			if *usesSingleDelete {
 				batch = convertToSingleDeletes(db, batch)
 			}
@@ -128,6 +134,19 @@ func overwriteKeys(db *pebble.DB) {
 	}
 }
 
+// writeJournal adds the records of one log entry that are not secondary, and at times deletes the earlier ones.
+func writeJournal(batch *pebble.Batch, logIndex uint64) {
+	const entriesPerDeletion = 128
+	results := make([]byte, *batchSize*state.ResultRecordSize)
+	must(cryptorand.Read(results))
+	for prefix, value := range map[byte][]byte{store.JournalPrefix: results[:len(results)/4], store.ResultPrefix: results} {
+		checkError(batch.Set(store.AppendNumberedKey(nil, prefix, logIndex), value, nil))
+		if logIndex%entriesPerDeletion == 0 {
+			checkError(batch.DeleteRange(store.AppendNumberedKey(nil, prefix, logIndex-entriesPerDeletion), store.AppendNumberedKey(nil, prefix, logIndex), nil))
+		}
+	}
+}
+
 // convertToSingleDeletes closes batch.
 func convertToSingleDeletes(db *pebble.DB, batch *pebble.Batch) *pebble.Batch {
 	converted := db.NewBatch()
@@ -144,22 +163,28 @@ func convertToSingleDeletes(db *pebble.DB, batch *pebble.Batch) *pebble.Batch {
 }
 
 func measureLookups(db *pebble.DB) {
-	lookUpKey := func(int) {
-		key := appendIndexKey(append(make([]byte, 0, 64), store.HeadPrefix), rand.Uint64N(*keyCount)) //nolint:gosec // As above.
-		if *isAbsent {
-			key = append(key, '-')
+	lookUpKeys := func(int) {
+		keys := make([][]byte, *lookupBatchSize)
+		for index := range keys {
+			keys[index] = appendIndexKey(append(make([]byte, 0, 64), store.HeadPrefix), rand.Uint64N(*keyCount)) //nolint:gosec // As above.
+			if *isAbsent {
+				keys[index] = append(keys[index], '-')
+			}
 		}
+		slices.SortFunc(keys, bytes.Compare)
 		iterator := must(db.NewIter(&pebble.IterOptions{UseL6Filters: *hasLastLevelFilter}))
-		if isFound := iterator.SeekPrefixGE(key); isFound == *isAbsent || isFound && len(iterator.Value()) < 32 {
-			panic(fmt.Sprintf("lookup of key %q: found=%t, error %v", key, isFound, iterator.Error()))
+		for _, key := range keys {
+			if isFound := iterator.SeekPrefixGE(key); isFound == *isAbsent || isFound && len(iterator.Value()) < 32 {
+				panic(fmt.Sprintf("lookup of key %q: found=%t, error %v", key, isFound, iterator.Error()))
+			}
 		}
 		checkError(iterator.Close())
 	}
-	pace.SystemRuntime{}.RunAll(*lookupCount, readerCount, lookUpKey)
+	pace.SystemRuntime{}.RunAll(*lookupCount / *lookupBatchSize, readerCount, lookUpKeys)
 	diskReadCount.Store(0)
 	diskReadBytes.Store(0)
 	startCPU, count := readCPUSeconds(), float64(*lookupCount)
-	pace.SystemRuntime{}.RunAll(*lookupCount, readerCount, lookUpKey)
+	pace.SystemRuntime{}.RunAll(*lookupCount / *lookupBatchSize, readerCount, lookUpKeys)
 	fmt.Printf("lookup: %.2f reads, %.1f KiB, %.1f µs of CPU",
 		float64(diskReadCount.Load())/count, float64(diskReadBytes.Load())/count/1024, 1e6*(readCPUSeconds()-startCPU)/count)
 }

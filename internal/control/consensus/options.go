@@ -64,6 +64,9 @@ type Options struct {
 	ScanWorkerCount int
 	// IsBlockCacheGrowing adds room for the filters and index blocks of large stores to BlockCacheBytes.
 	IsBlockCacheGrowing bool
+	// GetLookupKind returns the first byte of a group's keys that get tables of their own, or 0. A lookup opens the range
+	// deletions of each table that it passes, also those of other kinds (journal/lookup-misses.md). Default: none.
+	GetLookupKind func(groupID uint32) byte
 }
 
 // ReplicaOptions configures Host.StartReplica.
@@ -113,6 +116,9 @@ func (o Options) withDefaults() (Options, error) {
 	}
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.TickInterval = cmp.Or(o.TickInterval, 100*time.Millisecond)
+	if o.GetLookupKind == nil {
+		o.GetLookupKind = func(uint32) byte { return 0 }
+	}
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, 256<<20)
 	o.MemTableBytes = cmp.Or(o.MemTableBytes, varyByNode(32<<20, o.NodeID))
 	o.LogFileBytes = cmp.Or(o.LogFileBytes, varyByNode(16<<20, o.NodeID))

@@ -67,3 +67,23 @@ func TestFlushesWithManyTombstonesStartNoCompaction(t *testing.T) {
 	require.Zero(t, metrics.Compact.TombstoneDensityCount)
 	require.EqualValues(t, flushCount, metrics.Levels[0].Sublevels)
 }
+
+func TestTablesOfTheLookupKindHaveNoRangeDeletions(t *testing.T) {
+	t.Parallel()
+	const lookupKind = 3
+	host, err := openHost(Options{Directory: "data", ClusterID: "test", NodeID: 1, FS: vfs.NewMem(), GetLookupKind: func(uint32) byte { return lookupKind }})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, host.Close(t.Context())) }()
+	store, err := host.createStore(clustermap.RootGroupID)
+	require.NoError(t, err)
+	defer store.Release()
+
+	require.NoError(t, store.DB.DeleteRange([]byte{lookupKind - 1}, []byte{lookupKind}, pebble.NoSync))
+	require.NoError(t, store.DB.Set([]byte{lookupKind, 0}, nil, pebble.NoSync))
+	require.NoError(t, store.DB.DeleteRange([]byte{lookupKind + 1}, []byte{lookupKind + 2}, pebble.NoSync))
+	require.NoError(t, store.DB.Flush())
+	levels, err := store.DB.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter([]byte{lookupKind, 0}, []byte{lookupKind, 1}))
+	require.NoError(t, err)
+	require.Len(t, levels[0], 1)
+	require.Zero(t, levels[0][0].Properties.NumRangeDeletions)
+}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -109,6 +110,10 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 	options := makePebbleOptions(monitor, logger, h.options.MemTableBytes)
 	options.ErrorIfExists, options.ErrorIfNotExists = isNew, !isNew
 	h.blockCache.install(options)
+	if kind := h.options.GetLookupKind(groupID); kind != 0 {
+		span := pebble.KeyRange{Start: []byte{kind}, End: []byte{kind + 1}}
+		options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare, span, pebble.SpanPolicy{})
+	}
 	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { reportDamage(info.Path, info.Details) }
 	store.compactions.install(options, h.options.Throttle)
 	options.EnsureDefaults()

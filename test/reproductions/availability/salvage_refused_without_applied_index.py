@@ -1,4 +1,4 @@
-"""One bit of the first block of an index group's newest table is flipped on every voter. All other blocks and the logs are intact.
+"""One bit of the newest block with an index group's applied index is flipped on every voter. All other blocks and the logs are intact.
 
 `control salvage` must recover the readable keys. CERTKV_OMIT_TRIGGER=1 flips a bit in a block of heads instead.
 """
@@ -26,7 +26,7 @@ def run_salvage():
             if IS_TRIGGER_OMITTED:
                 flip_bit(largest_path, os.path.getsize(largest_path) // 4)
             else:
-                flip_bit(paths[-1], FIRST_BLOCK_OFFSET)
+                flip_bit(cluster.find_index_table(name, b"applied"), FIRST_BLOCK_OFFSET)
         result = run_salvage_command(cluster, FIRST_INDEX_GROUP, "--accept-rollback", "--ignore-manifests",
                                      *map(cluster.get_data_directory, cluster.control_names))
         output = (result.stdout + result.stderr).replace(cluster.directory + "/", "")

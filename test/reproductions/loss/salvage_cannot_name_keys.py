@@ -1,4 +1,4 @@
-"""Every voter loses the only table with the heads and references of 100 keys, and no log has their puts.
+"""Every voter loses the only tables with the heads and references of 100 keys, and no log has their puts.
 
 `lost-keys.jsonl` must list each key that the salvage loses.
 """
@@ -11,6 +11,8 @@ import time
 
 from cluster import FIRST_INDEX_GROUP, Cluster, SetupError, make_values, run_scenario
 from salvage_steps import MAX_RESTART_COUNT
+
+FLUSH_TABLE_COUNT = 3  # the records before the heads, the heads, and the rest
 
 
 def salvage_group(cluster, label):
@@ -49,7 +51,7 @@ def check_lost_keys(keeps_logs=False):
         cluster.client.load_value("later", "value")
         if not keeps_logs:
             remove_puts_from_logs(cluster)
-        table_paths = [cluster.find_index_files(name, "*.sst")[0] for name in names]
+        table_paths = [path for name in names for path in cluster.find_index_files(name, "*.sst")[:FLUSH_TABLE_COUNT]]
         time.sleep(2)
         cluster.stop_nodes(*names)
         for path in table_paths:

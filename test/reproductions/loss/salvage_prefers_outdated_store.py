@@ -1,4 +1,4 @@
-"""Voter c0 stops, and c1 and c2 acknowledge more writes and stop cleanly. One bit of the first block of the newest table is flipped on each.
+"""Voter c0 stops, and c1 and c2 acknowledge more writes and stop cleanly. One bit of the newest block with the applied index is flipped on each.
 
 `control salvage` must lose only the keys in lost-keys.jsonl, since c1 and c2 can read the rest.
 CERTKV_OMIT_TRIGGER=1 names the directory of c0 last instead of first.
@@ -25,7 +25,7 @@ def run_salvage():
         time.sleep(3)  # The follower learns of the last commit.
         cluster.stop_nodes("c1", "c2")
         for name in cluster.control_names:
-            flip_bit(cluster.find_index_files(name, "*.sst")[-1], FIRST_BLOCK_OFFSET)
+            flip_bit(cluster.find_index_table(name, b"applied"), FIRST_BLOCK_OFFSET)
         names = ["c1", "c2", "c0"] if IS_TRIGGER_OMITTED else cluster.control_names
         result = run_salvage_command(cluster, FIRST_INDEX_GROUP, "--accept-rollback", *map(cluster.get_data_directory, names))
         print((result.stdout + result.stderr).replace(cluster.directory + "/", ""))

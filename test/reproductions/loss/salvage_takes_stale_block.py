@@ -3,7 +3,6 @@
 Fails if a get then returns a replaced value, or if the salvage refuses. CERTKV_OMIT_TRIGGER=1 writes the table's own content instead.
 """
 import os
-import pathlib
 
 from cluster import FIRST_INDEX_GROUP, KIB, Cluster, SetupError, assert_behavior, flip_bit, make_values, run_scenario
 
@@ -26,13 +25,13 @@ def overwrite_table_range():
     with Cluster() as cluster:
         tables_by_offset, values = {}, make_values("key", KEY_COUNT)
         for round_index in range(MAX_ROUND_COUNT):
-            # New values would move the heads by a random distance, because their references come first in a table.
             values[READ_KEY], metadata = f"value-{round_index:03d}", make_values("key", KEY_COUNT, 800)
             cluster.client.load_pairs([{"key": key, "value": values[key], "metadata": metadata[key]} for key in values])
             cluster.require_applied(cluster.control_names)
             cluster.stop_nodes(*cluster.control_names)
-            stale_path, *other_paths = [pathlib.Path(cluster.find_index_files(name, "*.sst")[-1]) for name in cluster.control_names]
-            content, marker = stale_path.read_bytes(), metadata[READ_KEY].encode()
+            marker = metadata[READ_KEY].encode()
+            stale_path, *other_paths = [cluster.find_index_table(name, marker) for name in cluster.control_names]
+            content = stale_path.read_bytes()
             offset, other_offsets = content.find(marker), {path: path.read_bytes().find(marker) for path in other_paths}
             if offset in tables_by_offset and min(offset, *other_offsets.values()) > 0:
                 replaced_range = slice((offset // PAGE_BYTES - 1) * PAGE_BYTES, (offset // PAGE_BYTES + 3) * PAGE_BYTES)
