@@ -1502,6 +1502,25 @@ components:
           type: array
           description: The 10 tenants with the most requests in the last minute.
           items: {type: object, required: [name, requests], properties: {name: {type: string}, requests: {$ref: "#/components/schemas/RequestCounts"}}}
+        refused_tenants:
+          type: array
+          description: The 10 tenants with the most refused requests in the last minute.
+          items:
+            type: object
+            required: [name, refusal_counts]
+            properties:
+              name: {type: string}
+              refusal_counts: {type: object, additionalProperties: {type: integer, format: int64}, description: "By HTTP status, from 400 on, except 404 and 412."}
+        hot_keys:
+          type: array
+          description: The 15 most requested keys of the last minute, up to 3 of a tenant.
+          items:
+            type: object
+            required: [tenant, request_count]
+            properties:
+              tenant: {type: string}
+              key: {type: string, description: "Absent for a monitoring token."}
+              request_count: {type: integer, format: int64, description: "Estimated from a sample."}
         unknown_fields:
           type: array
           description: The fields that lack the reports of nodes. Their values mean nothing.

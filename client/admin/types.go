@@ -77,6 +77,10 @@ type Status struct {
 	IsStale bool `json:"is_stale"`
 	// BusiestTenants has the tenants with the most requests in the last minute, the busiest first.
 	BusiestTenants []BusyTenant `json:"busiest_tenants,omitempty"`
+	// RefusedTenants has the tenants with the most refused requests in the last minute, in descending order.
+	RefusedTenants []RefusedTenant `json:"refused_tenants,omitempty"`
+	// HotKeys has the most requested keys of the last minute, up to 3 of a tenant, in descending order.
+	HotKeys []HotKey `json:"hot_keys,omitempty"`
 	// FeatureLevel selects the commands and formats that nodes use. It rises once every node supports a higher one.
 	FeatureLevel uint32 `json:"feature_level"`
 	// NeedsTimeConfirmation is set after a step of the time of over a week, until ConfirmTime or a correction of the clocks.

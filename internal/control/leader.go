@@ -137,6 +137,12 @@ func (l *leader) ListLosses(maxBytes int) scheduler.Losses {
 	return l.scheduler.ListLosses(maxBytes)
 }
 
+func (l *leader) ListGatewayStats() []*wire.GatewayStats {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.scheduler.ListGatewayStats()
+}
+
 func (l *leader) CheckRemoval(nodeID uint32) scheduler.RemovalCheck {
 	return callScheduler(l, func(s *scheduler.Scheduler, state *root.State, now time.Time) scheduler.RemovalCheck {
 		return s.CheckRemoval(state, nodeID, now)

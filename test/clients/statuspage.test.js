@@ -105,6 +105,8 @@ test("a monitoring token shows the status with the busiest tenants", async (cont
   const page = await openPage(context);
   await signIn(page, (await callAdmin("POST", "/tokens", { read_only: true })).token);
   await page.locator("#tenants").getByRole("row", { name: `${tenant.name} 200 0 0` }).waitFor();
+  await page.locator("#hot-keys").getByRole("row", { name: `${tenant.name} 200`, exact: true }).waitFor();
+  await page.locator("#hot-keys").getByText("Only an admin token shows the keys.").waitFor();
   await saveScreenshot(page, "busiest-tenants");
 });
 

@@ -36,6 +36,8 @@ func AddStatus(table *Table, status *admin.Status, listsAllNodes bool) {
 	table.AddRow()
 	AddGroups(table, &status.Groups)
 	addBusiestTenants(table, status.BusiestTenants)
+	addRefusedTenants(table, status.RefusedTenants)
+	addHotKeys(table, status.HotKeys)
 }
 
 func addSummary(table *Table, status *admin.Status) {

@@ -29,6 +29,8 @@ type call struct {
 	// gatewayID is the node that forwarded the request.
 	gatewayID uint32
 	isRestart bool
+	// mayReadKeys is false for a monitoring token, which must not see the name of any key.
+	mayReadKeys bool
 	// startClockMs is the root group's clock from before the check of the attempt's deadline.
 	startClockMs int64
 	commandCount int

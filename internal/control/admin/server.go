@@ -47,8 +47,9 @@ type Leader interface {
 	WaitForWitnesses()
 	// GetRemainingTime returns how long the gateway still waits for the response.
 	GetRemainingTime() time.Duration
-	// BuildStatus, ListLosses and CheckRemoval are those of the scheduler.
+	// BuildStatus, ListGatewayStats, ListLosses and CheckRemoval are those of the scheduler.
 	BuildStatus() *api.Status
+	ListGatewayStats() []*wire.GatewayStats
 	ListLosses(maxBytes int) scheduler.Losses
 	CheckRemoval(nodeID uint32) scheduler.RemovalCheck
 	// Reconcile fences a new epoch, and returns it when every placement group has been reconciled.
@@ -145,7 +146,7 @@ func (s *Server) Serve(ctx context.Context, gatewayID uint32, request *wire.Admi
 	tokenName := state.Tenants.GetAdminTokenName(grant.TokenID) // The request may revoke its own token.
 	response, err := s.dispatch(ctx, request, &call{
 		router: s.router, credentials: s.credentials, state: state, leader: leader, token: request.Token, seed: request.Seed, body: request.Body, gatewayID: gatewayID,
-		probeGateways: s.gateways, isRestart: request.IsRestart, startClockMs: state.Header.ClockMs,
+		probeGateways: s.gateways, isRestart: request.IsRestart, startClockMs: state.Header.ClockMs, mayReadKeys: grant.IsAdmin(),
 	})
 	if err != nil {
 		response, err = encodeFailure(err)

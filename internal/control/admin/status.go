@@ -42,6 +42,8 @@ func (c *call) buildStatus() *api.Status {
 	if c.leader != nil {
 		status = c.leader.BuildStatus()
 		status.BusiestTenants = c.listBusiestTenants()
+		gateways := c.leader.ListGatewayStats()
+		status.RefusedTenants, status.HotKeys = c.listRefusedTenants(gateways), c.listHotKeys(gateways)
 	}
 	groups := c.describeGroups(groupIDs, stats)
 	status.Problems = append(status.Problems, c.listClockProblems(groupIDs, stats)...)

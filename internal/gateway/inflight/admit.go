@@ -23,6 +23,7 @@ func (r *Request) Admit(tenant clustermap.Account, key []byte, cost admission.Co
 // StartAdmission is the part of Admit that never waits. FinishAdmission is the rest.
 func (r *Request) StartAdmission(tenant clustermap.Account, key []byte, cost admission.Cost) error {
 	r.Tenant, r.hasKey = tenant, key != nil
+	r.admitter.activity.RecordKey(tenant.ID, key)
 	if err := r.checkRateLimit(); err != nil {
 		return err
 	}

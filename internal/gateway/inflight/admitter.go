@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/metering"
 	"github.com/corvane/certkv/internal/cluster/node"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/gateway/activity"
 	"github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/spool"
 	"github.com/corvane/certkv/internal/gateway/tenants"
@@ -43,6 +46,7 @@ type Admitter struct {
 	spools         *spool.Directory
 	metrics        *metrics
 	meter          *metering.Meter
+	activity       *activity.Tracker
 	adminLog       *adminLog
 	affinityLayout atomic.Pointer[wire.AffinityLayout]
 	onRetry        func()
@@ -64,7 +68,7 @@ func StartAdmitter(base *node.Base, factory promauto.Factory, options Options) (
 	a := &Admitter{
 		Base: base, Directory: tenants.Start(base), Scheduler: scheduler, MemoryBudgetBytes: options.MemoryBudgetBytes,
 		LogLimit: rate.NewLimiter(maxLoggedPerSecond, maxLoggedRequestBurst),
-		spools:   spools, metrics: metrics, adminLog: newAdminLog(base.Logger), onRetry: options.OnRetry,
+		spools:   spools, metrics: metrics, activity: activity.NewTracker(time.Now()), adminLog: newAdminLog(base.Logger), onRetry: options.OnRetry,
 		sampleClocks: options.SampleClocks, samplingLimit: rate.Sometimes{Interval: clockSamplingInterval},
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "temporary_free_bytes", Help: "Space that is left for slow uploads."},
@@ -79,4 +83,10 @@ func StartAdmitter(base *node.Base, factory promauto.Factory, options Options) (
 }
 
 // TakeStats summarizes the recent requests for a heartbeat.
-func (a *Admitter) TakeStats() *wire.GatewayStats { return a.metrics.takeStats() }
+func (a *Admitter) TakeStats() *wire.GatewayStats {
+	stats := a.metrics.takeStats()
+	if refusals, hotKeys := a.activity.Summarize(time.Now()); a.Maps.Get().HasFeatureLevel(release.FeatureLevel3) {
+		stats.Refusals, stats.HotKeys = refusals, hotKeys
+	}
+	return stats
+}

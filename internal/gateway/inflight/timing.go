@@ -70,12 +70,20 @@ type Outcome struct {
 	Status, ReceivedBytes, SentBytes int
 }
 
+// isRefusal reports whether the request got no answer about its keys.
+func (o Outcome) isRefusal() bool {
+	return o.Status >= http.StatusBadRequest && o.Status != http.StatusNotFound && o.Status != http.StatusPreconditionFailed
+}
+
 // RecordOutcome counts a tenant request whose response is about to start, and logs it if it was slow or failed.
 func (r *Request) RecordOutcome(outcome Outcome, requestID, traceParent []byte, failure error) {
 	a, elapsed := r.admitter, time.Since(r.StartedAt)
 	r.callerDeadline = time.Time{} // It must not truncate the response.
 	r.recordService(outcome, elapsed)
 	a.metrics.recordRequest(outcome.Kind, outcome.Status, elapsed)
+	if outcome.isRefusal() && r.Tenant.ID != 0 {
+		a.activity.RecordRefusal(r.Tenant.ID, outcome.Status)
+	}
 	if r.isAdmitted() && r.adminTokenID != "" {
 		r.LogAdminUse(outcome.Kind)
 	} else if r.isAdmitted() {

@@ -176,6 +176,11 @@ function renderStatus(status) {
   renderTable("tenants", ["Tenant", "Reads", "Writes", "Lists", "Received", "Sent"], (status.busiest_tenants ?? []).map(({ name, requests }) => [
     name, ...[requests.read_count, requests.write_count, requests.list_count].map(formatCount), ...[requests.received_bytes, requests.sent_bytes].map(formatBytes),
   ]));
+  renderTable("refusals", ["Tenant", "Status", "Requests"], (status.refused_tenants ?? []).flatMap(({ name, refusal_counts: counts }) =>
+    Object.entries(counts).map(([code, count]) => [name, code, formatCount(count)])));
+  const hotKeys = status.hot_keys ?? [];
+  renderTable("hot-keys", ["Tenant", "Requests", "Key"], hotKeys.map(({ tenant, key, request_count: count }) => [tenant, formatCount(count), key ?? ""]),
+    ...(hotKeys.some(({ key }) => !key) ? ["Only an admin token shows the keys."] : []));
 }
 
 /** Finding the keys is a scan, so it is repeated only when the number of missing bodies changes, or after a pause that grows with its duration. */
