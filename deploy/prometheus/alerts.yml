@@ -169,4 +169,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The 99th percentile of {{ $labels.kind }} requests is {{ $value | humanizeDuration }}."
-          action: "Look for saturated CPUs or disks. Large uploads and bulk requests also raise this figure."
+          action: "Look for saturated CPUs or disks. Large values and bulk requests also raise this figure, but a slow client's upload does not."

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -154,6 +155,36 @@ func TestStatusShowsRefusalsAndHidesHotKeysFromMonitoringTokens(t *testing.T) {
 	received := requireStatus(t, 200, newRequest(t, monitoring.Token, "GET", "/v1/admin/status", ""))
 	require.NotContains(t, string(received.body), "secret-name")
 	require.True(t, slices.ContainsFunc(decodeJSON[admin.Status](t, received).HotKeys, func(key admin.HotKey) bool { return key.Tenant == n.Name }))
+}
+
+func TestLatencyMetricExcludesTheUploadOfASlowClient(t *testing.T) {
+	pattern := regexp.MustCompile(`certkv_gateway_request_seconds_sum\{kind="write"\} (\S+)`)
+	readSum := func() float64 {
+		sum, err := strconv.ParseFloat(string(pattern.FindSubmatch(requireStatus(t, 200, newRequest(t, description.AdminToken, "GET", "/metrics", "")).body)[1]), 64)
+		require.NoError(t, err)
+		return sum
+	}
+	const pause = 400 * time.Millisecond
+	n, transport := createNamespace(t), &http.Transport{ExpectContinueTimeout: waitTimeout}
+	defer transport.CloseIdleConnections()
+	for _, size := range []int{10, 3_000_000} {
+		request := newRequest(t, n.Token, "PUT", "/v1/keys/slow", strings.Repeat("x", size), "Expect", "100-continue")
+		source, sink := io.Pipe()
+		request.Body = source
+		go func() {
+			_, _ = sink.Write(make([]byte, size-1)) // It returns once the gateway has asked for the body.
+			time.Sleep(pause)
+			_, _ = sink.Write([]byte{0})
+			sink.Close()
+		}()
+		before, start := readSum(), time.Now()
+		received, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		elapsed := time.Since(start)
+		require.NoError(t, received.Body.Close())
+		require.Equal(t, http.StatusOK, received.StatusCode)
+		require.Less(t, readSum()-before, (elapsed - pause/2).Seconds())
+	}
 }
 
 func TestNodesIgnoreSIGHUP(t *testing.T) {

@@ -40,7 +40,6 @@ def exchange_request(connection, token, method, path, value, counts):
     counts[f"{method} {response.status}"] += 1
     counts["replies with Connection: close"] += response.will_close
     counts["replies after 9 s"] += reply_seconds > 9
-    # A gateway's request_seconds includes the upload, so this line attributes its samples above 10 s.
     if (upload_seconds := sent_at - started_at) + reply_seconds > 10:
         print(time.strftime("%T"), f"{subject}: {len(value or '')} bytes sent in {upload_seconds:.2f} s, reply after {reply_seconds:.2f} s", flush=True)
     if reply_seconds > MAX_REPLY_SECONDS:

@@ -56,7 +56,7 @@ func newMetrics(factory promauto.Factory) *metrics {
 	}
 	for kind, name := range kindNames {
 		m.latencies[kind] = factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "request_seconds", Help: "Time from a tenant request's arrival to the start of its response.",
+			Name: "request_seconds", Help: "Time from a tenant request's arrival to the start of its response, without the upload of its body.",
 			ConstLabels: prometheus.Labels{"kind": name}, Buckets: latencyBuckets,
 		})
 	}

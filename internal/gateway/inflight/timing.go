@@ -80,7 +80,8 @@ func (r *Request) RecordOutcome(outcome Outcome, requestID, traceParent []byte, 
 	a, elapsed := r.admitter, time.Since(r.StartedAt)
 	r.callerDeadline = time.Time{} // It must not truncate the response.
 	r.recordService(outcome, elapsed)
-	a.metrics.recordRequest(outcome.Kind, outcome.Status, elapsed)
+	latency := elapsed - r.timing.stages[StageReceive] // A slow client must raise no alert.
+	a.metrics.recordRequest(outcome.Kind, outcome.Status, latency)
 	if outcome.isRefusal() && r.Tenant.ID != 0 {
 		a.activity.RecordRefusal(r.Tenant.ID, outcome.Status)
 	}
@@ -89,8 +90,7 @@ func (r *Request) RecordOutcome(outcome Outcome, requestID, traceParent []byte, 
 	} else if r.isAdmitted() {
 		r.meterRequest(outcome)
 	}
-	isSlow := elapsed-r.timing.stages[StageReceive] >= MinSlowTime
-	if (isSlow || outcome.Status >= http.StatusInternalServerError) && a.LogLimit.Allow() {
+	if (latency >= MinSlowTime || outcome.Status >= http.StatusInternalServerError) && a.LogLimit.Allow() {
 		r.Task.Detach() // The log may block.
 		attributes := []any{
 			"request_id", string(requestID), "tenant", r.Tenant.Name, "kind", kindNames[outcome.Kind], "status", outcome.Status,
