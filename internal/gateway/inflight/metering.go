@@ -66,8 +66,7 @@ func (r *Request) ChargeBulkKeys(keyCount int) {
 
 // meterRequest counts only a request that got an answer about its keys. A client repeats the others.
 func (r *Request) meterRequest(outcome Outcome) {
-	status := outcome.Status
-	if status >= http.StatusBadRequest && status != http.StatusNotFound && status != http.StatusPreconditionFailed {
+	if outcome.isRefusal() {
 		return
 	}
 	var byKind [kindCount]uint64
@@ -84,7 +83,7 @@ func (r *Request) meterRequest(outcome Outcome) {
 			counts.FurtherReadKeyCount = uint64(r.bulkKeyCount - 1)
 		}
 	}
-	if status < http.StatusMultipleChoices {
+	if outcome.Status < http.StatusMultipleChoices {
 		counts.SentBytes = uint64(outcome.SentBytes)
 	}
 	r.admitter.meter.Add(metering.Row{TenantID: r.Tenant.ID, Counts: counts})
