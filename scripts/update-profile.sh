@@ -16,7 +16,7 @@ record_profiles() {
   local bench=(bin/certkv bench --cluster-dir "$directory/cluster" --workload "$directory/workload.json" --state "$directory/$1.state")
   "${bench[@]}" --preload-only
   "${bench[@]}" --rate "$2" --warmup 1s --duration 12s "${@:3}" &
-  for node in gateway-0 control-{0..2} storage-{0..1}; do
+  for node in gateway-0 control-{0..5} storage-{0..1}; do
     curl --fail --silent --header "Authorization: Bearer $token" --output "$directory/$1-$2-$node.pprof" \
       "$gateway/debug/pprof/profile?seconds=12&node=$node" &
   done
@@ -24,6 +24,7 @@ record_profiles() {
 }
 record_profiles mixed 30000
 record_profiles small 60000
-record_profiles small 30000 --multiplex
+record_profiles small 80000 --multiplex
+record_profiles writes 20000 --multiplex
 go tool pprof -proto "$directory"/*.pprof >"$directory/merged"
 mv "$directory/merged" cmd/certkv/default.pgo
