@@ -19,7 +19,7 @@ ROLES = ("gateway", "control", "storage")
 def add_common_arguments(parser):
     parser.add_argument("--binary", type=os.path.abspath, required=True, help="certkv; also the load generator")
     parser.add_argument("--work-directory", type=pathlib.Path, required=True)
-    parser.add_argument("--port", type=int, default=13000, help="first port; up to 2000 ports are used")
+    parser.add_argument("--port", type=int, default=13000, help="first port; up to 3000 ports are used")
     parser.add_argument("--key-divisor", type=int, default=1, help="divides the key counts, for a trial")
 
 
@@ -149,7 +149,7 @@ class Cluster:
 
 
 def format_measurement(measurement):
-    """Returns one line. cpu (us per operation) and rss (GiB) list gateway, control and storage."""
+    """Returns one line. cpu (us per operation) and rss (MiB of the largest process) list gateway, control and storage; client is in us too."""
     roles = [measurement["roles"][role] for role in ROLES]
     failed_classes = [name for name, result in measurement["classes"].items()
                       if result["over_limit_count"] * 100 > result["count"]]
@@ -162,7 +162,8 @@ def format_measurement(measurement):
         "p99=" + "/".join(f"{latency:.1f}" for latency in latencies),
         f"lag={measurement['generator']['schedule_lag']['p99_ms']:.1f}",
         "cpu=" + "/".join(f"{role['cpu_us_per_operation']:.0f}" for role in roles),
-        "rss=" + "/".join(f"{role['resident_bytes'] / 2**30:.1f}" for role in roles),
+        f"client={measurement['generator']['cpu_seconds'] / max(measurement['correct_count'], 1) * 1e6:.0f}",
+        "rss=" + "/".join(f"{role['max_resident_bytes'] / 2**20:.0f}" for role in roles),
         f"hit={measurement['cache_hit_fraction'] or 0:.0%}",
         f"absent={measurement['absent_get_fraction']:.1%}",
         *(f"{cause}={error['count']}" for cause, error in measurement["errors"].items()),
