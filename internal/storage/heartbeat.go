@@ -112,6 +112,9 @@ func (p *process) exchangeHeartbeat(ctx context.Context, stats *segment.Stats) {
 	default:
 		reconciler.ApplyHeartbeat(request, response)
 	}
+	if reconciler.HasPendingRepair() {
+		p.budget.RecordPendingRepair(time.Now())
+	}
 	if reconciler.HasOrders() {
 		p.passSignal.Notify()
 	}

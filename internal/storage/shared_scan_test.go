@@ -88,3 +88,17 @@ func TestRequestedPassSharesNoScanOfAnEarlierFence(t *testing.T) {
 	require.Equal(t, c.current.EpochFloor, c.nodes[1].runSharedOrders(minEpochFloor, false)[0].EpochFloor)
 	require.Zero(t, lister.sharedCount)
 }
+
+func TestComparisonForANewMemberIsAPendingRepair(t *testing.T) {
+	c := newTestCluster(t, 4)
+	node, orders := c.nodes[1], c.buildOrders(c.current.EpochFloor)
+	for _, order := range orders {
+		order.IsShared, order.IsRepair = true, false
+	}
+	node.exchangeHeartbeat(orders...)
+	require.False(t, node.Reconciler.HasPendingRepair())
+	c.setPlacement([]uint32{1, 2, 4}, []uint32{3})
+	require.True(t, node.Reconciler.HasPendingRepair())
+	node.exchangeHeartbeat()
+	require.False(t, node.Reconciler.HasPendingRepair())
+}

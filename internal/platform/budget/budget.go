@@ -71,7 +71,7 @@ type Budget struct {
 	hasRequests          bool // at the last update
 	saturation           saturation
 	scanFloor            float64
-	recovery             recoveryFloor
+	recovery, repair     recoveryFloor
 }
 
 // RecordRequests counts foreground work whose latency the node does not measure.
@@ -180,7 +180,7 @@ func (b *Budget) useScanShare(now time.Time) float64 {
 		return 1
 	}
 	b.mutex.Lock()
-	minShare := b.scanFloor
+	minShare := max(b.scanFloor, b.repair.getShare(now, repairDoublingInterval))
 	b.mutex.Unlock()
 	return b.useShare(Urgent, minShare, true, now)
 }

@@ -190,3 +190,20 @@ func TestScansKeepHalfOfTheirRateWhileCoresAreIdle(t *testing.T) {
 	node.runWorkAt(3, 20*time.Millisecond)
 	require.InDelta(t, MinUrgentShare, node.useScanShare(node.now), 0)
 }
+
+func TestScanFloorRisesDuringALongRepairOnBusyCores(t *testing.T) {
+	node, idleFraction := newTestNode(), 0.2
+	node.simulateCores(&idleFraction)
+	node.serveWithoutWork(time.Millisecond)
+	runRepair := func(duration time.Duration) (share float64) {
+		for end := node.now.Add(duration); node.now.Before(end); {
+			node.RecordPendingRepair(node.now)
+			node.runWorkAt(1, 20*time.Millisecond)
+		}
+		return node.useScanShare(node.now)
+	}
+	require.InDelta(t, MinUrgentShare, runRepair(2*repairDoublingInterval), 0.01)
+	require.InDelta(t, 1, runRepair(4*repairDoublingInterval), 0)
+	node.runWorkAt(int(2*recoveryIdleTimeout/updateInterval), 20*time.Millisecond)
+	require.InDelta(t, MinUrgentShare, node.useScanShare(node.now), 0)
+}

@@ -13,20 +13,38 @@ const (
 	// The minimum share of a recovery doubles at each recoveryDoublingInterval, from MinShare to maxRecoveryFloor.
 	recoveryDoublingInterval = 3 * time.Second
 	maxRecoveryFloor         = 2.0 / 3
+	// The minimum share of a repair's comparisons doubles at each repairDoublingInterval, up to their full rate.
+	repairDoublingInterval = 20 * time.Second
 	// Work after a longer pause than recoveryIdleTimeout belongs to a new recovery.
 	recoveryIdleTimeout = 10 * time.Second
 )
 
-// recoveryFloor is the minimum share of the work that restores a group's redundancy. It rises with the duration of that
+// recoveryFloor is the minimum share of the work that restores redundancy. It rises with the duration of that
 // work, so a small store is copied without a burst, and a large one in a time that the load does not multiply.
 type recoveryFloor struct{ startedAt, usedAt time.Time }
 
-func (f *recoveryFloor) updateShare(now time.Time) float64 {
-	if now.Sub(f.usedAt) > recoveryIdleTimeout {
+func (f *recoveryFloor) isActive(now time.Time) bool { return now.Sub(f.usedAt) <= recoveryIdleTimeout }
+
+func (f *recoveryFloor) recordUse(now time.Time) {
+	if !f.isActive(now) {
 		f.startedAt = now
 	}
 	f.usedAt = now
-	return min(MinShare*math.Exp2(float64(now.Sub(f.startedAt))/float64(recoveryDoublingInterval)), maxRecoveryFloor)
+}
+
+func (f *recoveryFloor) getShare(now time.Time, doublingInterval time.Duration) float64 {
+	if !f.isActive(now) {
+		return MinShare
+	}
+	return min(MinShare*math.Exp2(float64(now.Sub(f.startedAt))/float64(doublingInterval)), 1)
+}
+
+// RecordPendingRepair is called every second or so while the node has placement groups to repair. Each needs a comparison
+// from all of its members, so the node with the busiest cores would otherwise set the duration of the whole repair.
+func (b *Budget) RecordPendingRepair(now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.repair.recordUse(now)
 }
 
 // NewRecoveryThrottle returns the throttle for snapshots and the scrubs that they wait for.
@@ -38,7 +56,8 @@ func (b *Budget) NewRecoveryThrottle(coreCount int) *pace.Throttle {
 
 func (b *Budget) useRecoveryShare(now time.Time) float64 {
 	b.mutex.Lock()
-	minShare := b.recovery.updateShare(now)
+	b.recovery.recordUse(now)
+	minShare := min(b.recovery.getShare(now, recoveryDoublingInterval), maxRecoveryFloor)
 	b.mutex.Unlock()
 	return b.useShare(Normal, minShare, true, now)
 }

@@ -137,6 +137,20 @@ func (r *Reconciler) HasOrders() bool {
 	return len(r.orders) > 0
 }
 
+// HasPendingRepair reports whether the node's repair, or its comparison for another member's, awaits its first pass.
+// One that has failed may be repeated indefinitely.
+func (r *Reconciler) HasPendingRepair() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := r.config.GetMap()
+	return slices.ContainsFunc(r.orders, func(candidate *order) bool { return candidate.failureCount == 0 && candidate.servesRepair(current) })
+}
+
+// servesRepair is also true for a move, which a storage node cannot tell from a repair.
+func (o *order) servesRepair(current *clustermap.Map) bool {
+	return o.isRepair || o.isShared && len(current.FindPlacementGroup(o.prefix.GetFirstID()).GetPreviousMembers()) > 0
+}
+
 // getFenceWait is 0 for the repair of a placement group that may have only one copy left.
 func (o *order) getFenceWait(current *clustermap.Map) time.Duration {
 	group := current.FindPlacementGroup(o.prefix.GetFirstID())

@@ -40,7 +40,7 @@ func (l *listedFloors) raiseFloor(prefix body.Prefix, floor uint64) {
 func (r *Reconciler) getMinSharedFloor(candidate *order, current *clustermap.Map) uint64 {
 	// An older fence spares more garbage, which only a repair can ignore.
 	minFloor := current.EpochFloor
-	if candidate.isRepair || len(current.FindPlacementGroup(candidate.prefix.GetFirstID()).PreviousMembers) > 0 {
+	if candidate.servesRepair(current) {
 		minFloor = 0
 	}
 	minFloor = max(minFloor, candidate.minEpochFloor, r.listed.getFloor(candidate.prefix)+1)
