@@ -23,7 +23,7 @@ The chosen ones were built, and so was the last that lost. The others were reaso
 | The leader then truncates its own uncommitted entries | Probably safe, but Raft's library has no such operation. |
 | Storage nodes put their uptimes into receipts | Free for puts, and it would close the remaining gap for them. Deletes have no receipts. |
 | Read the uptimes of a majority before every batch of writes | It closes every gap but a paused majority, for a round trip per write. |
-| **The same, but only when the leader says that elapsed time is no proof** | No round trip while the term holds and the group has a spare voter. |
+| **The same, but only when the leader says that elapsed time is no proof** | No round trip while the term holds and the group has a spare voter. It was [replaced](#one-survey-before-every-write). |
 | Admin: refuse a change once one with a later time request has started | It needs no clock, but concurrent changes would keep refusing each other. |
 | Admin: hold later changes until the gateway confirms the earlier one | It keeps the order, but not the limit of 9 s, and a dead gateway delays every change. |
 | Admin: the gateway waits for a majority's uptimes | After a rollback or `declare-lost` its map names the wrong voters, which would block the recovery commands. |
@@ -42,14 +42,32 @@ and only for the voters of their own group, which the leader names. Nothing here
 - Simulated nodes reported no wall clock with their uptimes, and simulated gateways took no regular samples. So each restart left a gap, which the first write found, long after.
   Gateways now sample the uptimes with each report of their clock, which also follows every failed call, and the simulation runs that code.
 
-## Cost
+## Cost of the conditional survey
 
 A write without a deadline takes one more mutex and map lookup in the gateway, and a batch has a few more bytes. Throughput was not measured.
 The first such write after an election is refused once, and repeated after one survey. Voters that restart with stepped wall clocks cost the waiting writes a 503, because a pause gives the gateway the same replies.
 
+## One survey before every write
+
+That first design left two scripts failing. A paused majority commits without any running voter (`paused_gateway_and_majority_apply_old_put`). And a leader notices a failed voter only after up to 3 s,
+so a pause that started by then was not checked (`follower_stops_during_pause_applies_old_put`). No condition can close the second: whatever the gateway knows is from before the pause.
+So the survey became unconditional, and the leader's judgement of its spare voter was removed. The options were reasoned, and the last was built.
+
+| option | verdict |
+|---|---|
+| Wait for all voters | It shows a paused majority, but one distant or silent voter would delay every write. |
+| Only storage nodes' uptimes, in the receipts | No call for a put. But a delete has none, a large cluster's gateway lacks an earlier sample of most nodes, and a running follower would not be asked. |
+| Survey inside the commit's batch | The shortest time between check and commit, but a round trip more for every put. |
+| **A majority of the voters and 2 of 3 fixed storage nodes, once per round, sent with the stores** | 6 small calls per round and cell. The fixed nodes always have an earlier sample. |
+
+- The storage nodes are the members of one placement group, chosen by the gateway's id. Those of each index group would multiply the calls.
+- They cannot refuse a write by their silence, because the recovery commands must work without them.
+- A survey that is over 250 ms old at the commit is repeated, as after a slow store.
+- `GetUptime` runs on the event loop. The time request of `CallAdmin`, which surveys used before, starts a goroutine.
+
 ## What remains
 
-A paused majority commits without any running voter (`paused_gateway_and_majority_apply_old_put`). A leader notices a failed voter only after up to 3 s, so a pause that starts by then is not checked either (`follower_stops_during_pause_applies_old_put`, which an independent test reproduced in 3 of 3 runs).
-Only a round trip before every write would close that. Restarted voters whose wall clocks are behind by the length of the pause hide it too.
-A pause between the root leader's check and its proposal delays the change like SIGSTOP does. Names are resolved before the check.
+A pause of the gateway and of every node that answers equals no pause with one domain cut off. A pause that starts after the survey, includes the leader and causes no election delays the writes in flight, like SIGSTOP.
+Restarted voters whose wall clocks are behind by the length of the pause hide it from the voters' part of the survey.
+A pause between the root leader's check and its proposal delays the change in the same way. Names are resolved before the check.
 An admin change is not checked against a voter that its gateway cannot reach.

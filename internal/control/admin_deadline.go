@@ -2,24 +2,13 @@ package control
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/admin"
-	"github.com/corvane/certkv/internal/platform/bootclock"
 )
-
-// The deadline of an admin attempt is in the uptime of the process that receives it. The root group's clock
-// would not do: it stops without a leader.
-var processID, processStartTime = rand.Uint64(), bootclock.Read()
-
-func getProcessTime() *wire.ProcessTime {
-	uptime := bootclock.GetElapsed(processStartTime)
-	return &wire.ProcessTime{ProcessId: processID, UptimeMs: uptime.Milliseconds(), UnixMs: bootclock.Read().UnixMs}
-}
 
 // checkVoterDeadlines asks the voters that form a majority with leader, whose own uptime stands still while its virtual
 // machine is paused. leader may be nil.

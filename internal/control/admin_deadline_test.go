@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -26,7 +27,7 @@ func TestDelayedAndRepeatedDeletionsSpareARecreatedTenant(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, c.isGranted(recreated.Token), "after a repeated attempt")
 
-	now := getProcessTime()
+	now := node.GetProcessTime()
 	for _, deadline := range []*wire.ProcessTime{
 		{ProcessId: now.ProcessId, UptimeMs: now.UptimeMs - 1},
 		{ProcessId: now.ProcessId + 1, UptimeMs: now.UptimeMs + time.Hour.Milliseconds()},
@@ -43,7 +44,7 @@ func TestDelayedAndRepeatedDeletionsSpareARecreatedTenant(t *testing.T) {
 func TestAdminAttemptExpiresByTheUptimeOfAnotherVoter(t *testing.T) {
 	c := startCluster(t, 3)
 	tenant := c.createTenant("shop")
-	leader, now := c.gateway.Router.GetLeader(clustermap.RootGroupID), getProcessTime()
+	leader, now := c.gateway.Router.GetLeader(clustermap.RootGroupID), node.GetProcessTime()
 	deletion := c.newRequest(http.MethodDelete, "/tenants/shop", "")
 	deletion.Deadline = &wire.ProcessTime{ProcessId: now.ProcessId, UptimeMs: now.UptimeMs + time.Hour.Milliseconds()}
 	for nodeID := range c.gateway.Maps.Get().Nodes {

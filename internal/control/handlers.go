@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/credentials"
+	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
@@ -107,14 +108,14 @@ func (n *controlNode) receiveHeartbeat(_ context.Context, call *rpc.Incoming, re
 
 func (n *controlNode) callAdmin(ctx context.Context, call *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {
 	if request.IsTimeRequest {
-		return &wire.AdminResponse{Time: getProcessTime()}, nil
+		return &wire.AdminResponse{Time: node.GetProcessTime()}, nil
 	}
 	if call.Peer.Role != credentials.RoleGateway {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "node %d is no gateway, and may ask only for the time", call.Peer.NodeID)
 	}
 	// The check follows the read of the state in which the request's names are resolved.
 	serveRequest := func(state *root.State, leader admin.Leader) (*wire.AdminResponse, error) {
-		if err := cmp.Or(n.checkVoterDeadlines(request.VoterDeadlines, leader), checkAdminDeadline(request.Deadline, getProcessTime())); err != nil {
+		if err := cmp.Or(n.checkVoterDeadlines(request.VoterDeadlines, leader), checkAdminDeadline(request.Deadline, node.GetProcessTime())); err != nil {
 			return nil, err
 		}
 		return n.admin.Serve(ctx, call.Peer.NodeID, request, state, leader)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/routing"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
@@ -30,7 +31,7 @@ func (l *witnessedLeader) GetRemainingTime() time.Duration {
 	if l.deadline == nil {
 		return math.MaxInt64
 	}
-	return time.Duration(max(l.deadline.UptimeMs-getProcessTime().UptimeMs, 0)) * time.Millisecond
+	return time.Duration(max(l.deadline.UptimeMs-node.GetProcessTime().UptimeMs, 0)) * time.Millisecond
 }
 
 // Propose also raises the epoch if command is refused, because an earlier attempt of the request may have applied it.

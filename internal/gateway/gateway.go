@@ -60,6 +60,7 @@ func Start(base *node.Base, options Options) (*Gateway, error) {
 	}
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("certkv_gateway_", base.Registry))
 	g := &Gateway{Base: base, index: indexclient.Start(base, factory), storage: storageclient.Start(base, factory)}
+	g.storage.OnRound = g.index.FlushSurveys
 	g.admitter, err = inflight.StartAdmitter(base, factory, inflight.Options{
 		MemoryBudgetBytes: cmp.Or(options.MemoryBudgetBytes, DefaultMemoryBudgetBytes),
 		RuntimeDirectory:  options.RuntimeDirectory,

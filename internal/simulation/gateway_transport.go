@@ -68,8 +68,10 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 		forwardCall(c, reportClockMethod, request)
 	case *wire.ReportCommitsRequest:
 		forwardCall(c, reportCommitsMethod, request)
-	case *wire.AdminRequest: // The simulated gateway sends no admin request but that for the time.
+	case *wire.GetUptimeRequest:
 		forwardCall(c, newBlockingMethod(serveUptime), request)
+	case *wire.AdminRequest: // The simulated gateway sends no admin request but that for the time.
+		forwardCall(c, newBlockingMethod(serveAdminTime), request)
 	case *wire.StoreBodiesRequest:
 		c.sendStore(request, attachment)
 	case *wire.FetchBodiesRequest:
@@ -84,9 +86,14 @@ func (g *gatewayProcess) StartCall(target rpc.Target, request rpc.Encodable, att
 }
 
 // serveUptime counts from the start of the simulation, because only the differences within one process matter.
-func serveUptime(server *process, _ *node, _ *wire.AdminRequest) (*wire.AdminResponse, error) {
+func serveUptime(server *process, _ *node, _ *wire.GetUptimeRequest) (*wire.ProcessTime, error) {
 	uptimeMs, unixMs := server.getElapsed().Milliseconds(), server.readWallClock(server.node).UnixMilli()
-	return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: server.incarnation, UptimeMs: uptimeMs, UnixMs: unixMs}}, nil
+	return &wire.ProcessTime{ProcessId: server.incarnation, UptimeMs: uptimeMs, UnixMs: unixMs}, nil
+}
+
+func serveAdminTime(server *process, caller *node, _ *wire.AdminRequest) (*wire.AdminResponse, error) {
+	uptime, err := serveUptime(server, caller, nil)
+	return &wire.AdminResponse{Time: uptime}, err
 }
 
 func forwardCall[Q message[Q], R interface {

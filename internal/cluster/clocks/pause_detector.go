@@ -12,7 +12,7 @@ import (
 // maxUndetectedPause is the slack that the limits on a request's age and on a revocation's delay leave.
 const maxUndetectedPause = time.Second
 
-// Source identifies a remote clock that never runs faster than real time: the uptime of a control process, or the
+// Source identifies a remote clock that never runs faster than real time: the uptime of a process, or the
 // elapsed time of a group.
 type Source struct{ GroupID, NodeID uint32 }
 
@@ -56,7 +56,7 @@ func (d *PauseDetector) RecordGroupTime(groupID uint32, elapsed time.Duration, s
 	d.recordTime(Source{GroupID: groupID}, sourceTime{elapsed: elapsed}, sentAt, local)
 }
 
-// RecordUptime takes the reply of a control node to a request from sentAt.
+// RecordUptime takes the reply of a node to a request from sentAt.
 func (d *PauseDetector) RecordUptime(nodeID uint32, reply *wire.ProcessTime, sentAt time.Time, local Local) {
 	uptime := time.Duration(reply.GetUptimeMs()) * time.Millisecond
 	d.recordTime(Source{NodeID: nodeID}, sourceTime{reply.GetProcessId(), uptime, reply.GetUnixMs()}, sentAt, local)

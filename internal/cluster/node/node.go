@@ -101,6 +101,7 @@ func Start(config Config, role credentials.Role) (*Base, error) {
 	base.Client = rpc.NewClient(base.Loop, config.Credentials, config.SourceIP, base.Incarnations)
 	base.Client.GetControlAddress = base.Incarnations.GetControlAddress
 	base.Router = routing.NewRouter(base.Client, base.Maps, config.ControlAddresses)
+	base.Router.NodeID = base.Identity.NodeID
 	base.Registry = newRegistry(base)
 	if base.Identity.Role == credentials.RoleStorage {
 		base.Router.StorageNodeID = base.Identity.NodeID
@@ -160,6 +161,7 @@ func (b *Base) Listen() (*rpc.Server, error) {
 	if b.AdvertiseAddress == b.ListenAddress && strings.HasSuffix(b.ListenAddress, ":0") {
 		b.AdvertiseAddress = server.Address()
 	}
+	wire.GetUptime.HandleInline(server, serveUptime)
 	wire.ProbeNodes.Handle(server, b.probeNodes)
 	wire.GetDiagnostics.Handle(server, func(ctx context.Context, _ *rpc.Incoming, request *wire.DiagnosticsRequest) (*wire.DiagnosticsResponse, error) {
 		return b.GetDiagnostics(ctx, request.Target)

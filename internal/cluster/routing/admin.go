@@ -54,6 +54,11 @@ func (c *AdminCall) Attempt(request *wire.AdminRequest, deadline time.Time) (*wi
 	if request.Method == http.MethodGet {
 		return c.sendRequest(ctx, request)
 	}
+	if c.CheckChange != nil {
+		surveyed := make(chan struct{})
+		c.router.SurveyWitnessUptimes(func() { close(surveyed) })
+		<-surveyed
+	}
 	// The receiver enforces the deadline of a change, because this process or the network may delay the send.
 	sentAt := time.Now()
 	response, err := c.sendRequest(ctx, &wire.AdminRequest{IsTimeRequest: true})

@@ -35,11 +35,14 @@ type Router struct {
 	DrawIndex func(count int) int
 	// StorageNodeID is set on a storage node, whose map is current only in the placement groups that concern it.
 	StorageNodeID uint32
-	// Pauses is consulted on a gateway, which passes it the times in the replies of control nodes.
+	// NodeID selects the witnesses of a gateway's pauses.
+	NodeID uint32
+	// Pauses is consulted on a gateway, which passes it the times in the replies of other nodes.
 	Pauses clocks.PauseDetector
 	// Time decides the expiry of scoped tokens on a gateway.
 	Time clocks.ClusterTime
 
+	failingWitnessIDs    sync.Map // the witnesses whose last wire.GetUptime failed
 	heartbeats           heartbeatSession
 	lacksRootContact     atomic.Bool
 	isFetchingOverdueMap atomic.Bool

@@ -848,7 +848,7 @@ type CommitResponse struct {
 	LatestTimeMs int64 `protobuf:"varint,45,opt,name=latest_time_ms,json=latestTimeMs,proto3" json:"latest_time_ms,omitempty"`
 	// At or after the entries of the writes. It is set from feature level 2 on, if the request has writes.
 	Position *CommitPosition `protobuf:"bytes,60,opt,name=position,proto3" json:"position,omitempty"`
-	// Set without writes, after WRITE_STATUS_PAUSE_CHECK_REQUIRED, and while the group lacks a spare voter.
+	// Set without writes, and after WRITE_STATUS_PAUSE_CHECK_REQUIRED.
 	PauseCheckRule *PauseCheckRule `protobuf:"bytes,61,opt,name=pause_check_rule,json=pauseCheckRule,proto3" json:"pause_check_rule,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -987,16 +987,13 @@ func (x *ElapsedInterval) GetPauseCount() uint64 {
 	return 0
 }
 
-// When a gateway must compare the voters' uptimes with its monotonic clock. From feature level 3 on.
+// What a gateway needs for a PauseCheck. From feature level 3 on.
 type PauseCheckRule struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Once in this interval.
-	Interval *ElapsedInterval `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
-	// Before each write, because a pause of the leader would cause no election.
-	LacksSpareVoter bool     `protobuf:"varint,2,opt,name=lacks_spare_voter,json=lacksSpareVoter,proto3" json:"lacks_spare_voter,omitempty"`
-	VoterNodeIds    []uint32 `protobuf:"varint,3,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Interval      *ElapsedInterval       `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	VoterNodeIds  []uint32               `protobuf:"varint,3,rep,packed,name=voter_node_ids,json=voterNodeIds,proto3" json:"voter_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PauseCheckRule) Reset() {
@@ -1036,13 +1033,6 @@ func (x *PauseCheckRule) GetInterval() *ElapsedInterval {
 	return nil
 }
 
-func (x *PauseCheckRule) GetLacksSpareVoter() bool {
-	if x != nil {
-		return x.LacksSpareVoter
-	}
-	return false
-}
-
 func (x *PauseCheckRule) GetVoterNodeIds() []uint32 {
 	if x != nil {
 		return x.VoterNodeIds
@@ -1050,14 +1040,12 @@ func (x *PauseCheckRule) GetVoterNodeIds() []uint32 {
 	return nil
 }
 
-// The gateway has compared the voters' uptimes with its monotonic clock.
+// The gateway has compared the voters' uptimes with its monotonic clock, in this interval and after the writes arrived.
 type PauseCheck struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Interval *ElapsedInterval       `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
-	// It has done so since the writes arrived.
-	FollowsArrival bool `protobuf:"varint,2,opt,name=follows_arrival,json=followsArrival,proto3" json:"follows_arrival,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Interval      *ElapsedInterval       `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PauseCheck) Reset() {
@@ -1097,11 +1085,40 @@ func (x *PauseCheck) GetInterval() *ElapsedInterval {
 	return nil
 }
 
-func (x *PauseCheck) GetFollowsArrival() bool {
+type GetUptimeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUptimeRequest) Reset() {
+	*x = GetUptimeRequest{}
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUptimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUptimeRequest) ProtoMessage() {}
+
+func (x *GetUptimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
 	if x != nil {
-		return x.FollowsArrival
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUptimeRequest.ProtoReflect.Descriptor instead.
+func (*GetUptimeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
 }
 
 // A linearizable scan of the live keys in [start, end), as far as this group owns them without a gap.
@@ -1131,7 +1148,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1160,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[12]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1173,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListKeysRequest) GetGroupId() uint32 {
@@ -1259,7 +1276,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1288,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[13]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1301,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListKeysResponse) GetEntries() []byte {
@@ -1345,7 +1362,7 @@ type HistoryRefusal struct {
 
 func (x *HistoryRefusal) Reset() {
 	*x = HistoryRefusal{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1374,7 @@ func (x *HistoryRefusal) String() string {
 func (*HistoryRefusal) ProtoMessage() {}
 
 func (x *HistoryRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[14]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1387,7 @@ func (x *HistoryRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRefusal.ProtoReflect.Descriptor instead.
 func (*HistoryRefusal) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryRefusal) GetCompleteSinceMs() int64 {
@@ -1412,7 +1429,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1441,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[15]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1454,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Span) GetStart() []byte {
@@ -1475,7 +1492,7 @@ type ListReferencesRequest struct {
 
 func (x *ListReferencesRequest) Reset() {
 	*x = ListReferencesRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1504,7 @@ func (x *ListReferencesRequest) String() string {
 func (*ListReferencesRequest) ProtoMessage() {}
 
 func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[16]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1517,7 @@ func (x *ListReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ListReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListReferencesRequest) GetGroupId() uint32 {
@@ -1567,7 +1584,7 @@ type ListReferencesResponse struct {
 
 func (x *ListReferencesResponse) Reset() {
 	*x = ListReferencesResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1596,7 @@ func (x *ListReferencesResponse) String() string {
 func (*ListReferencesResponse) ProtoMessage() {}
 
 func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[17]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1609,7 @@ func (x *ListReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ListReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListReferencesResponse) GetReferences() [][]byte {
@@ -1656,7 +1673,7 @@ type RaiseEpochFloorRequest struct {
 
 func (x *RaiseEpochFloorRequest) Reset() {
 	*x = RaiseEpochFloorRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1685,7 @@ func (x *RaiseEpochFloorRequest) String() string {
 func (*RaiseEpochFloorRequest) ProtoMessage() {}
 
 func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[18]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1698,7 @@ func (x *RaiseEpochFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseEpochFloorRequest.ProtoReflect.Descriptor instead.
 func (*RaiseEpochFloorRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaiseEpochFloorRequest) GetGroupId() uint32 {
@@ -1720,7 +1737,7 @@ type FindKeysRequest struct {
 
 func (x *FindKeysRequest) Reset() {
 	*x = FindKeysRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1749,7 @@ func (x *FindKeysRequest) String() string {
 func (*FindKeysRequest) ProtoMessage() {}
 
 func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[19]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1762,7 @@ func (x *FindKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysRequest.ProtoReflect.Descriptor instead.
 func (*FindKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindKeysRequest) GetGroupId() uint32 {
@@ -1792,7 +1809,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1821,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[20]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1834,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindKeysResponse) GetNextKey() []byte {
@@ -1866,7 +1883,7 @@ type PurgeTenantRequest struct {
 
 func (x *PurgeTenantRequest) Reset() {
 	*x = PurgeTenantRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1895,7 @@ func (x *PurgeTenantRequest) String() string {
 func (*PurgeTenantRequest) ProtoMessage() {}
 
 func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[21]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1908,7 @@ func (x *PurgeTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeTenantRequest.ProtoReflect.Descriptor instead.
 func (*PurgeTenantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PurgeTenantRequest) GetGroupId() uint32 {
@@ -1918,7 +1935,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1947,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[22]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +1960,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetUsageRequest) GetGroupId() uint32 {
@@ -1977,7 +1994,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2006,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[23]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2019,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetUsageResponse) GetKeyCounts() []uint64 {
@@ -2052,7 +2069,7 @@ type HistoryUsage struct {
 
 func (x *HistoryUsage) Reset() {
 	*x = HistoryUsage{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2081,7 @@ func (x *HistoryUsage) String() string {
 func (*HistoryUsage) ProtoMessage() {}
 
 func (x *HistoryUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[24]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2094,7 @@ func (x *HistoryUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryUsage.ProtoReflect.Descriptor instead.
 func (*HistoryUsage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HistoryUsage) GetTenantId() uint64 {
@@ -2110,7 +2127,7 @@ type GetGroupStatsRequest struct {
 
 func (x *GetGroupStatsRequest) Reset() {
 	*x = GetGroupStatsRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2139,7 @@ func (x *GetGroupStatsRequest) String() string {
 func (*GetGroupStatsRequest) ProtoMessage() {}
 
 func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[25]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2152,7 @@ func (x *GetGroupStatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetGroupStatsRequest) GetGroupId() uint32 {
@@ -2166,7 +2183,7 @@ type GetGroupStatsResponse struct {
 
 func (x *GetGroupStatsResponse) Reset() {
 	*x = GetGroupStatsResponse{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2195,7 @@ func (x *GetGroupStatsResponse) String() string {
 func (*GetGroupStatsResponse) ProtoMessage() {}
 
 func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[26]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2208,7 @@ func (x *GetGroupStatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupStatsResponse.ProtoReflect.Descriptor instead.
 func (*GetGroupStatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetGroupStatsResponse) GetKeyCount() uint64 {
@@ -2271,7 +2288,7 @@ type ClockReport struct {
 
 func (x *ClockReport) Reset() {
 	*x = ClockReport{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[27]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2300,7 @@ func (x *ClockReport) String() string {
 func (*ClockReport) ProtoMessage() {}
 
 func (x *ClockReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[27]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2313,7 @@ func (x *ClockReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReport.ProtoReflect.Descriptor instead.
 func (*ClockReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ClockReport) GetStepMs() int64 {
@@ -2338,7 +2355,7 @@ type ClockOffset struct {
 
 func (x *ClockOffset) Reset() {
 	*x = ClockOffset{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[28]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2367,7 @@ func (x *ClockOffset) String() string {
 func (*ClockOffset) ProtoMessage() {}
 
 func (x *ClockOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[28]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2380,7 @@ func (x *ClockOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockOffset.ProtoReflect.Descriptor instead.
 func (*ClockOffset) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ClockOffset) GetNodeId() uint32 {
@@ -2391,7 +2408,7 @@ type ConfirmTimeRequest struct {
 
 func (x *ConfirmTimeRequest) Reset() {
 	*x = ConfirmTimeRequest{}
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[29]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2420,7 @@ func (x *ConfirmTimeRequest) String() string {
 func (*ConfirmTimeRequest) ProtoMessage() {}
 
 func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_proto_msgTypes[29]
+	mi := &file_internal_cluster_wire_index_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2433,7 @@ func (x *ConfirmTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTimeRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_wire_index_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConfirmTimeRequest) GetGroupId() uint32 {
@@ -2508,15 +2525,14 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\x0fElapsedInterval\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vpause_count\x18\x02 \x01(\x04R\n" +
-	"pauseCount\"\x97\x01\n" +
+	"pauseCount\"k\n" +
 	"\x0ePauseCheckRule\x123\n" +
-	"\binterval\x18\x01 \x01(\v2\x17.certkv.ElapsedIntervalR\binterval\x12*\n" +
-	"\x11lacks_spare_voter\x18\x02 \x01(\bR\x0flacksSpareVoter\x12$\n" +
-	"\x0evoter_node_ids\x18\x03 \x03(\rR\fvoterNodeIds\"j\n" +
+	"\binterval\x18\x01 \x01(\v2\x17.certkv.ElapsedIntervalR\binterval\x12$\n" +
+	"\x0evoter_node_ids\x18\x03 \x03(\rR\fvoterNodeIds\"A\n" +
 	"\n" +
 	"PauseCheck\x123\n" +
-	"\binterval\x18\x01 \x01(\v2\x17.certkv.ElapsedIntervalR\binterval\x12'\n" +
-	"\x0ffollows_arrival\x18\x02 \x01(\bR\x0efollowsArrival\"\xee\x02\n" +
+	"\binterval\x18\x01 \x01(\v2\x17.certkv.ElapsedIntervalR\binterval\"\x12\n" +
+	"\x10GetUptimeRequest\"\xee\x02\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2669,7 +2685,7 @@ func file_internal_cluster_wire_index_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_wire_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_cluster_wire_index_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(WriteStatus)(0),               // 0: certkv.WriteStatus
 	(*Head)(nil),                   // 1: certkv.Head
@@ -2684,45 +2700,46 @@ var file_internal_cluster_wire_index_proto_goTypes = []any{
 	(*ElapsedInterval)(nil),        // 10: certkv.ElapsedInterval
 	(*PauseCheckRule)(nil),         // 11: certkv.PauseCheckRule
 	(*PauseCheck)(nil),             // 12: certkv.PauseCheck
-	(*ListKeysRequest)(nil),        // 13: certkv.ListKeysRequest
-	(*ListKeysResponse)(nil),       // 14: certkv.ListKeysResponse
-	(*HistoryRefusal)(nil),         // 15: certkv.HistoryRefusal
-	(*Span)(nil),                   // 16: certkv.Span
-	(*ListReferencesRequest)(nil),  // 17: certkv.ListReferencesRequest
-	(*ListReferencesResponse)(nil), // 18: certkv.ListReferencesResponse
-	(*RaiseEpochFloorRequest)(nil), // 19: certkv.RaiseEpochFloorRequest
-	(*FindKeysRequest)(nil),        // 20: certkv.FindKeysRequest
-	(*FindKeysResponse)(nil),       // 21: certkv.FindKeysResponse
-	(*PurgeTenantRequest)(nil),     // 22: certkv.PurgeTenantRequest
-	(*GetUsageRequest)(nil),        // 23: certkv.GetUsageRequest
-	(*GetUsageResponse)(nil),       // 24: certkv.GetUsageResponse
-	(*HistoryUsage)(nil),           // 25: certkv.HistoryUsage
-	(*GetGroupStatsRequest)(nil),   // 26: certkv.GetGroupStatsRequest
-	(*GetGroupStatsResponse)(nil),  // 27: certkv.GetGroupStatsResponse
-	(*ClockReport)(nil),            // 28: certkv.ClockReport
-	(*ClockOffset)(nil),            // 29: certkv.ClockOffset
-	(*ConfirmTimeRequest)(nil),     // 30: certkv.ConfirmTimeRequest
-	(*CommitPosition)(nil),         // 31: certkv.CommitPosition
+	(*GetUptimeRequest)(nil),       // 13: certkv.GetUptimeRequest
+	(*ListKeysRequest)(nil),        // 14: certkv.ListKeysRequest
+	(*ListKeysResponse)(nil),       // 15: certkv.ListKeysResponse
+	(*HistoryRefusal)(nil),         // 16: certkv.HistoryRefusal
+	(*Span)(nil),                   // 17: certkv.Span
+	(*ListReferencesRequest)(nil),  // 18: certkv.ListReferencesRequest
+	(*ListReferencesResponse)(nil), // 19: certkv.ListReferencesResponse
+	(*RaiseEpochFloorRequest)(nil), // 20: certkv.RaiseEpochFloorRequest
+	(*FindKeysRequest)(nil),        // 21: certkv.FindKeysRequest
+	(*FindKeysResponse)(nil),       // 22: certkv.FindKeysResponse
+	(*PurgeTenantRequest)(nil),     // 23: certkv.PurgeTenantRequest
+	(*GetUsageRequest)(nil),        // 24: certkv.GetUsageRequest
+	(*GetUsageResponse)(nil),       // 25: certkv.GetUsageResponse
+	(*HistoryUsage)(nil),           // 26: certkv.HistoryUsage
+	(*GetGroupStatsRequest)(nil),   // 27: certkv.GetGroupStatsRequest
+	(*GetGroupStatsResponse)(nil),  // 28: certkv.GetGroupStatsResponse
+	(*ClockReport)(nil),            // 29: certkv.ClockReport
+	(*ClockOffset)(nil),            // 30: certkv.ClockOffset
+	(*ConfirmTimeRequest)(nil),     // 31: certkv.ConfirmTimeRequest
+	(*CommitPosition)(nil),         // 32: certkv.CommitPosition
 }
 var file_internal_cluster_wire_index_proto_depIdxs = []int32{
-	31, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
+	32, // 0: certkv.LookupRequest.witnessed:type_name -> certkv.CommitPosition
 	7,  // 1: certkv.LookupRequest.gateway_clock:type_name -> certkv.GatewayClock
 	4,  // 2: certkv.GetTermsResponse.replicas:type_name -> certkv.ReplicaTerm
 	0,  // 3: certkv.WriteResult.status:type_name -> certkv.WriteStatus
 	8,  // 4: certkv.CommitResponse.results:type_name -> certkv.WriteResult
-	31, // 5: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
+	32, // 5: certkv.CommitResponse.position:type_name -> certkv.CommitPosition
 	11, // 6: certkv.CommitResponse.pause_check_rule:type_name -> certkv.PauseCheckRule
 	10, // 7: certkv.PauseCheckRule.interval:type_name -> certkv.ElapsedInterval
 	10, // 8: certkv.PauseCheck.interval:type_name -> certkv.ElapsedInterval
-	31, // 9: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
+	32, // 9: certkv.ListKeysRequest.witnessed:type_name -> certkv.CommitPosition
 	7,  // 10: certkv.ListKeysRequest.gateway_clock:type_name -> certkv.GatewayClock
-	16, // 11: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
-	15, // 12: certkv.ListKeysResponse.history_refusal:type_name -> certkv.HistoryRefusal
-	16, // 13: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
-	16, // 14: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
-	25, // 15: certkv.GetUsageResponse.history_usages:type_name -> certkv.HistoryUsage
-	28, // 16: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
-	29, // 17: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
+	17, // 11: certkv.ListKeysResponse.searched_spans:type_name -> certkv.Span
+	16, // 12: certkv.ListKeysResponse.history_refusal:type_name -> certkv.HistoryRefusal
+	17, // 13: certkv.ListReferencesResponse.owned_spans:type_name -> certkv.Span
+	17, // 14: certkv.GetUsageResponse.owned_spans:type_name -> certkv.Span
+	26, // 15: certkv.GetUsageResponse.history_usages:type_name -> certkv.HistoryUsage
+	29, // 16: certkv.GetGroupStatsResponse.clock:type_name -> certkv.ClockReport
+	30, // 17: certkv.ClockReport.wrong_clocks:type_name -> certkv.ClockOffset
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -2742,7 +2759,7 @@ func file_internal_cluster_wire_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_index_proto_rawDesc), len(file_internal_cluster_wire_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

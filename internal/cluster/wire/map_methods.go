@@ -15,5 +15,8 @@ var (
 // CreateTokenSecret is served by the root leader. It keeps a secret that exists.
 var CreateTokenSecret = rpc.NewMethod[Empty, Empty](9, "CreateTokenSecret", rpc.LaneBulk, rpc.FromGateway)
 
+// GetUptime is served by control and storage nodes from feature level 3 on.
+var GetUptime = rpc.NewMethod[GetUptimeRequest, ProcessTime](233, "GetUptime", rpc.LaneControl, rpc.FromGateway|rpc.FromControl)
+
 // GetDiagnostics is served by control and storage nodes.
 var GetDiagnostics = rpc.NewMethod[DiagnosticsRequest, DiagnosticsResponse](3, "GetDiagnostics", rpc.LaneBulk, rpc.FromGateway)

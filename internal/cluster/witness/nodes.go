@@ -18,8 +18,8 @@ func findPlacementGroup(current *clustermap.Map, groupID uint32) *wire.Placement
 	return current.PlacementGroups[int(groupID)%len(current.PlacementGroups)]
 }
 
-// listWritable returns the witnesses that are up.
-func listWritable(current *clustermap.Map, groupID uint32) []uint32 {
+// ListWritable returns the witnesses that are up. A gateway passes its node id as groupID.
+func ListWritable(current *clustermap.Map, groupID uint32) []uint32 {
 	members := slices.Clone(findPlacementGroup(current, groupID).GetMembers())
 	return slices.DeleteFunc(members, func(nodeID uint32) bool { return !current.IsUp(nodeID) })
 }

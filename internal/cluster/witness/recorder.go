@@ -64,7 +64,7 @@ func (w *quorumWait) addResult(err error) {
 func (r *Recorder) RecordCommit(groupID uint32, position *wire.CommitPosition, done func()) {
 	current := r.options.Maps.Get()
 	var awaitedIDs, failingIDs []uint32
-	for _, nodeID := range listWritable(current, groupID) {
+	for _, nodeID := range ListWritable(current, groupID) {
 		if _, isFailing := r.failingNodeIDs.Load(nodeID); isFailing {
 			failingIDs = append(failingIDs, nodeID)
 		} else {
@@ -109,7 +109,7 @@ func (r *Recorder) sendPosition(target rpc.Target, groupID uint32, position, ver
 // SaveEpoch calls done once a quorum of the root group's witnesses has saved the history point of current, or every
 // witness has answered or timed out.
 func (r *Recorder) SaveEpoch(current *clustermap.Map, done func()) {
-	nodeIDs := listWritable(current, clustermap.RootGroupID)
+	nodeIDs := ListWritable(current, clustermap.RootGroupID)
 	wait := startQuorumWait(len(nodeIDs), func() { r.options.Go(done) }) // A result arrives on the event loop.
 	for _, nodeID := range nodeIDs {
 		wire.SaveHistoryPoint.Start(r.options.Client, current.GetTarget(nodeID), &wire.MapEpoch{Epoch: current.Epoch}, nil, epochSaveTimeout,

@@ -62,7 +62,7 @@ func (g *group) buildCommitResponse(committed commitResult) *wire.CommitResponse
 	if clock.IsUncertain() && g.hasPendingDowntime() {
 		response.LatestTimeMs = clock.LatestMs
 	}
-	if len(outcomes) == 0 || g.lacksSpareVoter.Load() {
+	if len(outcomes) == 0 {
 		response.PauseCheckRule = g.buildPauseCheckRule()
 	}
 	response.Position = committed.position

@@ -2,7 +2,6 @@ package index
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/witness"
@@ -44,8 +43,7 @@ type group struct {
 	ledger     *witness.Ledger
 	readGate   *eventloop.WaitGate // nil without an event loop
 
-	lacksSpareVoter atomic.Bool
-	historyQuotas   *historyQuotas
+	historyQuotas *historyQuotas
 }
 
 func newGroup(service *Service, id uint32) *group {

@@ -79,7 +79,6 @@ func (m *maintainer) runMaintenance() {
 	m.group.forwardSample()
 	m.cancelAbandonedMove()
 	m.group.maintainClock()
-	m.group.reviewSpareVoter()
 	m.group.migrator.scheduleStep()
 	_ = m.group.machine.UpdateFlushedIndex() // After a failure, reads only search more; the sweep reports it.
 	if clock, err := m.group.readClock(); err == nil && !m.isSweeping.Load() {

@@ -37,25 +37,11 @@ func TestPauseCheckFromBeforeAnOutageIsRefused(t *testing.T) {
 	} {
 		h := newHarness(t)
 		h.setFeatureLevel(release.FeatureLevel3)
-		check := &wire.PauseCheck{Interval: h.getPauseCheckRule().Interval, FollowsArrival: true}
+		check := &wire.PauseCheck{Interval: h.getPauseCheckRule().Interval}
 		require.True(t, h.isCheckAccepted("before", check), name)
 		causeOutage(h)
 		require.False(t, h.isCheckAccepted("after", check), name)
 		require.True(t, h.isCheckAccepted("with a client's deadline", nil), name)
 		require.True(t, h.isCheckAccepted("repeated", &wire.PauseCheck{Interval: h.getPauseCheckRule().Interval}), name)
-	}
-}
-
-func TestEachWriteNeedsAPauseCheckWithoutASpareVoter(t *testing.T) {
-	h, voters := newHarness(t), &[3]modelNode{}
-	h.setFeatureLevel(release.FeatureLevel3)
-	h.service.getGroup(firstGroup).replica = modelReplica{h.replicas[firstGroup], voters}
-	interval := h.getPauseCheckRule().Interval
-	for name, isStopped := range map[string]bool{"stopped": true, "running": false} {
-		voters[2].isStopped = isStopped
-		h.advanceClock(maintenanceInterval)
-		require.Equal(t, isStopped, h.getPauseCheckRule().LacksSpareVoter)
-		require.Equal(t, !isStopped, h.isCheckAccepted(name, &wire.PauseCheck{Interval: interval}))
-		require.True(t, h.isCheckAccepted(name+" and checked", &wire.PauseCheck{Interval: interval, FollowsArrival: true}))
 	}
 }

@@ -51,6 +51,8 @@ type Cluster struct {
 	ClockOffset time.Duration
 	// GatewayPause is the time for which the gateway's clocks have stood still.
 	GatewayPause time.Duration
+	// PausedNodes were paused with the gateway, so only the other nodes' clocks show GatewayPause.
+	PausedNodes map[uint32]bool
 	// RestartCount distinguishes the processes of the control nodes.
 	RestartCount uint64
 	// IsLeaderless fails the commits and time queries of the index group.
@@ -65,6 +67,8 @@ type Cluster struct {
 	ClockReportCounts [4]int
 	// LatestTimeMs is that of every commit response.
 	LatestTimeMs int64
+	// PauseCheckRule is that of every commit response.
+	PauseCheckRule *wire.PauseCheckRule
 	// CommitPosition is that of every commit response with a write.
 	CommitPosition *wire.CommitPosition
 	// Every lookup returns LeaderValue.
@@ -75,7 +79,7 @@ type Cluster struct {
 	// HeldCounts has the number of HoldBody requests with a duration, and ReleasedCounts of those without, by node id.
 	HeldCounts, ReleasedCounts [7]int
 	OnAdmin                    func(*wire.AdminRequest) (*wire.AdminResponse, error)
-	// BrokenNodes fail every store, and SilentNodes never answer a fetch or a request for their terms.
+	// BrokenNodes fail every store, and SilentNodes never answer a fetch or a request for their terms or uptimes.
 	BrokenNodes, SilentNodes map[uint32]bool
 	RefusesAbsentRenewals    bool
 	// BeforeStore, unless nil, runs without the Mutex, and may block.
@@ -107,7 +111,7 @@ func Start(t *testing.T, configure func(*Cluster)) *Cluster {
 		c.registerStorage(server, nodeID)
 		c.registerChunks(server, nodeID)
 		c.registerHolds(server, nodeID)
-		c.registerAdmin(server)
+		c.registerAdmin(server, nodeID)
 		server.Serve()
 		t.Cleanup(server.Close)
 		delta.Nodes = append(delta.Nodes, &wire.Node{Id: nodeID, Name: issued.Identity.Name, Domain: issued.Identity.Domain, Address: server.Address()})
@@ -191,7 +195,7 @@ func (c *Cluster) serveCommit(nodeID uint32, request *wire.CommitRequest, reply 
 		return
 	}
 	response := &wire.CommitResponse{TimeMs: time.Now().Add(c.ClockOffset).UnixMilli(), ElapsedMs: c.getElapsedMs(), MapEpoch: c.Base.Maps.Get().Epoch}
-	response.LatestTimeMs = c.LatestTimeMs
+	response.LatestTimeMs, response.PauseCheckRule = c.LatestTimeMs, c.PauseCheckRule
 	c.recordOffers(request.OfferedValues)
 	for _, write := range request.Writes {
 		status, err := c.OnWrite(write)
@@ -205,7 +209,15 @@ func (c *Cluster) serveCommit(nodeID uint32, request *wire.CommitRequest, reply 
 	reply(response, nil)
 }
 
-func (c *Cluster) getElapsedMs() int64 { return time.Now().Add(c.GatewayPause).UnixMilli() }
+func (c *Cluster) getElapsedMs() int64 { return c.getProcessTime(ControlIDs[0]).UptimeMs }
+
+func (c *Cluster) getProcessTime(nodeID uint32) *wire.ProcessTime {
+	nowMs := time.Now().UnixMilli()
+	if !c.PausedNodes[nodeID] {
+		nowMs += c.GatewayPause.Milliseconds()
+	}
+	return &wire.ProcessTime{ProcessId: c.RestartCount, UptimeMs: nowMs, UnixMs: nowMs}
+}
 
 func (c *Cluster) recordOffers(offers [][]byte) {
 	for _, offer := range offers {
@@ -218,13 +230,20 @@ func NewHead(version uint64, value string) *wire.Head {
 	hash := body.Sum([]byte(value))
 	return &wire.Head{Version: version, Hash: hash[:], Size: uint32(len(value))}
 }
-func (c *Cluster) registerAdmin(server *rpc.Server) {
+
+func (c *Cluster) registerAdmin(server *rpc.Server, nodeID uint32) {
+	wire.GetUptime.HandleInline(server, func(_ *credentials.Identity, _ *wire.GetUptimeRequest, reply func(*wire.ProcessTime, error)) {
+		c.Mutex.Lock()
+		defer c.Mutex.Unlock()
+		if !c.SilentNodes[nodeID] {
+			reply(c.getProcessTime(nodeID), nil)
+		}
+	})
 	wire.CallAdmin.Handle(server, func(_ context.Context, _ *rpc.Incoming, request *wire.AdminRequest) (*wire.AdminResponse, error) {
 		c.Mutex.Lock()
 		defer c.Mutex.Unlock()
 		if request.IsTimeRequest {
-			nowMs := c.getElapsedMs()
-			return &wire.AdminResponse{Time: &wire.ProcessTime{ProcessId: c.RestartCount, UptimeMs: nowMs, UnixMs: nowMs}}, nil
+			return &wire.AdminResponse{Time: c.getProcessTime(nodeID)}, nil
 		}
 		return c.OnAdmin(request)
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/node"
 	"github.com/corvane/certkv/internal/cluster/peerhealth"
+	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
@@ -40,7 +41,8 @@ func Start(base *node.Base, metrics promauto.Factory) *Client {
 	c.rounds = newRoundSchedule(base.Loop, c.startReadRound)
 	c.commits = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetCommitTime, c.sendCommits)
 	c.commits.EarlySchedule = base.Loop.Pacing.GetCertifiedCommitTime
-	c.pauseChecks.byGroup, c.surveys = map[uint32]groupPauseCheck{}, eventloop.NewBatcher(base.Loop, c.sendSurveys)
+	c.pauseChecks.rules, c.pauseChecks.surveys = map[uint32]*wire.PauseCheckRule{}, map[uint32]*uptimeSurvey{}
+	c.surveys = eventloop.NewScheduledBatcher(base.Loop, base.Loop.Pacing.GetStoreTime, c.sendSurveys)
 	c.readBarriers = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "read_barriers_total", Help: "Lookup batches whose term the gateway could not confirm itself.",
 	})

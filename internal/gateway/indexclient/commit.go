@@ -29,6 +29,7 @@ type Commit struct {
 	MapEpoch uint64
 
 	submission wire.Submission
+	survey     *uptimeSurvey    // from PreparePauseCheck to CheckPauses
 	pauseCheck *wire.PauseCheck // nil without CheckPauses
 	deadline   time.Time
 	finished   eventloop.Event
@@ -43,7 +44,7 @@ func (c *Client) Commit(task *eventloop.Task, commit *Commit, deadline time.Time
 	commit.submission.Receipts, commit.deadline = commit.Receipts, deadline
 	commit.submission.ReceiptCounts, commit.submission.TurnId = commit.ReceiptCounts, commit.TurnID
 	commit.finished.Reset()
-	if len(commit.Receipts) > 0 {
+	if len(commit.Receipts) > 0 || commit.pauseCheck.GetInterval() != nil { // It has waited for a round.
 		c.commits.AddEarly(commit)
 	} else {
 		c.commits.Add(commit)

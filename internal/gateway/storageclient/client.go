@@ -24,6 +24,9 @@ const verifyTimeout = 3 * time.Second
 // Client batches the transfers of many tasks. It is safe for concurrent use.
 type Client struct {
 	*node.Base
+	// OnRound, unless nil, precedes each batch of stores. It must not block.
+	OnRound func()
+
 	health     peerhealth.Tracker
 	stores     *eventloop.Batcher[storeTask]
 	fetches    *eventloop.Batcher[fetchTask]

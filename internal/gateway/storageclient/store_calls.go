@@ -12,6 +12,9 @@ import (
 
 // sendStores sends a round of stores, with one request for each node.
 func (c *Client) sendStores(tasks []storeTask) {
+	if c.OnRound != nil {
+		c.OnRound()
+	}
 	c.placements.endRound()
 	c.Loop.Pacing.EndRound(time.Now())
 	unsent := new(wire.StoreBodiesRequest) // Two members may answer before the request to the third one starts.

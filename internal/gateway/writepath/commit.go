@@ -137,12 +137,15 @@ func (w *Writer) attemptWrite(pending *pendingWrite) (err error) {
 		return nil
 	}
 
+	if !pending.clientDeadline.isPresent() {
+		s.index.PreparePauseCheck(&pending.Commit)
+	}
 	if err := w.certifyBodies(pending); err != nil {
 		return err
 	}
 
 	if !pending.clientDeadline.isPresent() {
-		if err := s.index.CheckPauses(request.Task, &pending.Commit, request.GetEarliestArrival()); err != nil {
+		if err := s.index.CheckPauses(request.Task, &pending.Commit, request.GetEarliestArrival(), request.Deadline); err != nil {
 			return err
 		}
 	}

@@ -211,7 +211,7 @@ func (w *Writer) confirmBatch(commit *indexclient.Commit, batch []*queuedIncreme
 		}
 	}
 	if !arrivedAt.IsZero() {
-		if err := w.service.index.CheckPauses(w.request.Task, commit, arrivedAt); err != nil {
+		if err := w.service.index.CheckPauses(w.request.Task, commit, arrivedAt, w.request.Deadline); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,9 @@ func (e *Event) Set() {
 	e.firstWaiter, e.otherWaiters = nil, nil
 }
 
+// IsSet does not wait.
+func (e *Event) IsSet() bool { return e.isSet.Load() }
+
 // Reset clears an event for which no task waits.
 func (e *Event) Reset() { e.isSet.Store(false) }
 
