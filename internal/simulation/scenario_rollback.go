@@ -68,6 +68,7 @@ func (w *world) runControlRollback() {
 // but one storage node may be partitioned for a time. Any answer of a group that has lost a write breaks the history.
 func (w *world) runShortRollback() {
 	nodes, storageNodes := w.listNodes(wire.Role_ROLE_CONTROL), w.listNodes(wire.Role_ROLE_STORAGE)
+	w.faults.isMemberPowerLossDue = false // Witnesses that fail during a write are no evidence of it.
 	var backups []disk
 	for _, n := range nodes {
 		backups = append(backups, n.disk.copyDisk(false))
