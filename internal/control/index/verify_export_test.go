@@ -54,3 +54,29 @@ func TestHeadThatIsSweptAfterItsExportIsNoDamage(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondReplicaFindsALostUncertainTime(t *testing.T) {
+	h := newHistoryHarness(t, day)
+	h.putValue("key", "good")
+	h.restartWithOffset(time.Hour, 0)
+	h.putValue("key", "bad")
+	h.advanceClock(time.Minute)
+	h.beginMove(1, firstGroup, secondGroup, "", "m")
+	chunk, follower := call(h, h.service.ExportMove, &wire.ExportMoveRequest{GroupId: firstGroup, Number: 1}), h.buildFollower()
+	verifyEdited := func(edit func(*wire.TenantHistory)) error {
+		edited := chunk.CloneVT()
+		edit(edited.Histories[0])
+		return follower.ReadSnapshot(func(read *state.Snapshot) error { return follower.VerifyChunk(read, 1, edited) })
+	}
+	require.Len(t, chunk.Histories[0].UncertainTimes, 1)
+	require.NoError(t, verifyEdited(func(*wire.TenantHistory) {}))
+	require.NoError(t, verifyEdited(func(history *wire.TenantHistory) { history.UncertainTimes[0].EndMs++ }), "it was limited after the export")
+	for name, edit := range map[string]func(*wire.TenantHistory){
+		"absent":     func(history *wire.TenantHistory) { history.UncertainTimes = nil },
+		"late start": func(history *wire.TenantHistory) { history.UncertainTimes[0].StartMs++ },
+		"early end":  func(history *wire.TenantHistory) { history.UncertainTimes[0].EndMs-- },
+		"other span": func(history *wire.TenantHistory) { history.UncertainTimes[0].Span = &wire.Span{Start: []byte{0xff}} },
+	} {
+		require.ErrorContains(t, verifyEdited(edit), "a replica is damaged", name)
+	}
+}

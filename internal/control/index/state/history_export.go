@@ -86,10 +86,10 @@ func (m *Machine) verifyHistory(read *Snapshot, span *wire.Span, chunk *wire.Mov
 			return len(record.Key) >= wire.TenantIDSize && m.Tenants.lockAndCheckDeleted(store.GetTenantID(record.Key))
 		})
 	}
-	hasEqualRanges := func(a, b *wire.TenantHistory) bool { // A period may have changed since.
-		return slices.EqualFunc(a.Ranges, b.Ranges, (*wire.HistoryRange).EqualVT)
+	isComplete := func(own, exported *wire.TenantHistory) bool { // A period may have changed since.
+		return slices.EqualFunc(own.Ranges, exported.Ranges, (*wire.HistoryRange).EqualVT) && coversUncertainTimes(exported, own, span)
 	}
-	if !slices.EqualFunc(own.chunk.Histories, chunk.Histories, hasEqualRanges) ||
+	if !slices.EqualFunc(own.chunk.Histories, chunk.Histories, isComplete) ||
 		!slices.EqualFunc(omitPurged(own.chunk.HistoryRecords), omitPurged(chunk.HistoryRecords), (*wire.HistoryRecord).EqualVT) {
 		return rpc.Errorf(rpc.CodeInvalid, "a replica is damaged: node %d exported %d histories and %d history records, which differ from another's %d and %d",
 			chunk.ExporterNodeId, len(chunk.Histories), len(chunk.HistoryRecords), len(own.chunk.Histories), len(own.chunk.HistoryRecords))

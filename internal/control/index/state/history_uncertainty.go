@@ -69,6 +69,16 @@ func importUncertainTimes(history *wire.TenantHistory, imported []*wire.Uncertai
 	return history
 }
 
+// coversUncertainTimes reports whether exported has every interval of later in span. An interval can shrink or
+// expire after an export, but a new one cancels it.
+func coversUncertainTimes(exported, later *wire.TenantHistory, span *wire.Span) bool {
+	return !slices.ContainsFunc(later.UncertainTimes, func(needed *wire.UncertainInterval) bool {
+		return keyspan.Overlaps(needed.Span, span) && !slices.ContainsFunc(exported.UncertainTimes, func(interval *wire.UncertainInterval) bool {
+			return interval.Span.EqualVT(needed.Span) && interval.StartMs <= needed.StartMs && needed.EndMs <= interval.EndMs
+		})
+	})
+}
+
 // limitUncertainTimes ends every interval by latestMs, the latest time of an entry that followed its changes.
 func (m *Machine) limitUncertainTimes(latestMs int64) {
 	if m.maxUncertainEndMs <= latestMs {
