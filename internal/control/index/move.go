@@ -127,7 +127,7 @@ func (s *Service) ExportMove(request *wire.ExportMoveRequest, reply func(*wire.M
 // computeExportPause returns by how much the budget delays chunk. A move is urgent, because it has a timeout and its change
 // log grows meanwhile. That log is copied at full speed, because writes wait for it.
 func (g *group) computeExportPause(chunk *wire.MoveChunk) time.Duration {
-	if chunk == nil || !hasMoreHeads(chunk) {
+	if chunk == nil || !HasMoreHeads(chunk) {
 		return 0
 	}
 	return g.computeMovePause(len(chunk.Keys) + len(chunk.HistoryRecords))
@@ -146,7 +146,7 @@ func (s *Service) GetMove(groupID uint32) (*wire.MoveProgress, error) {
 	return g.machine.GetSummary().Ownership.Move, nil
 }
 
-// hasMoreHeads reports whether the export that follows chunk continues with the span's heads or their history.
-func hasMoreHeads(chunk *wire.MoveChunk) bool {
+// HasMoreHeads reports whether the export that follows chunk continues with the span's heads or their history.
+func HasMoreHeads(chunk *wire.MoveChunk) bool {
 	return !chunk.IsCaughtUp && state.IsInInitialCopy(chunk.NextCursor)
 }

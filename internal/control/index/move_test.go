@@ -220,9 +220,9 @@ func TestHeadsAndChangesAreCopiedInFullChunks(t *testing.T) {
 	for range len(names) / state.MaxChunkKeyCount {
 		chunk := move.copyChunk()
 		require.Len(t, chunk.Keys, state.MaxChunkKeyCount)
-		require.True(t, hasMoreHeads(chunk))
+		require.True(t, HasMoreHeads(chunk))
 	}
 	chunk := move.copyChunk()
 	require.Len(t, chunk.Keys, state.MaxChunkKeyCount)
-	require.False(t, chunk.IsCaughtUp || hasMoreHeads(chunk))
+	require.False(t, chunk.IsCaughtUp || HasMoreHeads(chunk))
 }

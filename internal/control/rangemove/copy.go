@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/clocks"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/control/index"
 )
 
 const (
@@ -24,6 +26,9 @@ const (
 	maxStaleChunkCount = 3
 	// Chunks overlap only while a step takes less than this, because each waits for the steps of those before it.
 	maxPipelineStepDuration = minStaleChunkAge / 4
+
+	// Below feature level 3, the source's leader may not pace its exports, so the driver limits them to 20,000 keys/s.
+	minDurationPerKey = 50 * time.Microsecond
 
 	// releasePollInterval separates the copies of the changes while another move of the round is being released.
 	releasePollInterval = 20 * time.Millisecond
@@ -93,7 +98,7 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, prog
 		} else if newest := pipeline[len(pipeline)-1].chunk; isFast && !newest.IsCaughtUp {
 			pipeline = append(pipeline, &pipelinedChunk{cursor: newest.NextCursor, startedAt: startedAt})
 		}
-		d.options.Clock.RunAll(len(pipeline), len(pipeline), func(index int) { d.advanceChunk(ctx, pipeline[index]) })
+		d.options.Clock.RunAll(len(pipeline), len(pipeline), func(position int) { d.advanceChunk(ctx, pipeline[position]) })
 		oldest, now := pipeline[0], d.options.Clock.Now()
 		isFast = now.Sub(startedAt) < maxPipelineStepDuration
 		isStale := oldest.isVerified && oldest.err != nil && rpc.Classify(oldest.err).Code == rpc.CodeInvalid && now.Sub(oldest.startedAt) > minStaleChunkAge
@@ -116,6 +121,9 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, prog
 		if !bytes.Equal(target.Cursor, oldest.chunk.NextCursor) { // Another driver is copying too.
 			pipeline = nil
 		}
+		if pause := d.computeMinStepDuration(oldest.chunk) - now.Sub(startedAt); pause > 0 && !d.options.Clock.Sleep(ctx, pause) {
+			return nil, ctx.Err()
+		}
 		if d.hasFailedMove.Load() {
 			return nil, errRoundFailed
 		}
@@ -124,6 +132,14 @@ func (d *driver) copyChunks(ctx context.Context, target *wire.MoveProgress, prog
 		}
 	}
 	return target, nil
+}
+
+// computeMinStepDuration is 0 for the change log, because writes wait for it.
+func (d *driver) computeMinStepDuration(chunk *wire.MoveChunk) time.Duration {
+	if d.options.Maps.Get().HasFeatureLevel(release.FeatureLevel3) || !index.HasMoreHeads(chunk) {
+		return 0
+	}
+	return time.Duration(len(chunk.Keys)) * minDurationPerKey
 }
 
 func (d *driver) advanceChunk(ctx context.Context, stage *pipelinedChunk) {
