@@ -149,7 +149,11 @@ func (c *Client) GetUsage(ctx context.Context) (*Usage, error) {
 
 // GetUsageWithRequests is GetUsage with Usage.Requests and Usage.ByteHours. It also needs the root group.
 func (c *Client) GetUsageWithRequests(ctx context.Context) (*Usage, error) {
-	return getJSON[Usage](ctx, c, "/v1/usage?requests=true")
+	usage, err := getJSON[Usage](ctx, c, "/v1/usage?requests=true")
+	if err == nil && usage.Requests == nil {
+		return nil, errors.New("the gateway ignored requests=true; finish the cluster's upgrade")
+	}
+	return usage, err
 }
 
 func (c *Client) send(ctx context.Context, request *transport.Request) error {

@@ -309,3 +309,10 @@ func TestResultOfAProxyIsNotDefinite(t *testing.T) {
 		require.Len(t, gateway.getIdempotencyKeys(), 2)
 	}
 }
+
+// A gateway of 33871786 ignores the parameter.
+func TestUsageWithoutRequestCountsIsAnError(t *testing.T) {
+	gateway := startGateway(t, func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, `{"key_count": 1}`) })
+	_, err := newClient(t, client.Config{}, gateway).GetUsageWithRequests(t.Context())
+	require.ErrorContains(t, err, "upgrade")
+}
