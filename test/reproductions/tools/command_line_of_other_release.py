@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""The command line of CERTKV_33871786_BINARY uses a current cluster, and the current one a cluster of that release, as during an upgrade.
+"""The command lines of CERTKV_33F4980_BINARY, CERTKV_77EB4B2_BINARY and CERTKV_33871786_BINARY use a current cluster, and the
+current one a cluster of 33871786, as during an upgrade.
 
 Fails if a command fails or gives a wrong value.
 """
@@ -27,11 +28,17 @@ COMMANDS = [
     ("settings --pause-collection", ""), ("settings --pause-collection=false", ""), ("reconcile", ""), ("missing", ""),
     ("maintenance start --node s0", ""), ("maintenance end --node s0", ""), ("group list", "c0"),
     ("range move --tenant default --group 3", ""), ("range list", ""), ("group add", ""), ("placement-groups double", ""),
-    ("status --wait 60s", "s0"), ("status --json", "feature_level"), ("get copied", "later"),
+    ("status --wait 60s", "s0"), ("status --json", "epoch_floor"), ("get copied", "later"),
 ]
+# By release, the prefixes of the commands that it lacks, or that depend on those.
+MISSING_COMMANDS = {
+    "33f4980": ("renew", "copy", "get copied", "backup", "restore", "delete", "admin-token create", "settings --pause"),
+    "77eb4b2": (),
+    "33871786": (),
+}
 
 
-def list_failures(name, node_binary, command_binary, port):
+def list_failures(name, node_binary, command_binary, missing_commands, port):
     cluster, failures = Cluster(index_group_count=2, port=port), []
     cluster.binary = node_binary
     with cluster:
@@ -41,6 +48,8 @@ def list_failures(name, node_binary, command_binary, port):
         environment = {"CERTKV_ENDPOINTS": f"http://{cluster.get_address('g0')}", "CERTKV_TOKEN": cluster.client.token,
                        "CERTKV_ADMIN_TOKEN": cluster.admin.token, "XDG_CACHE_HOME": cluster.directory}
         for command, expected in COMMANDS:
+            if command.startswith(missing_commands):
+                continue
             result = subprocess.run([command_binary, *command.split()], env=environment, cwd=cluster.directory, stdin=subprocess.DEVNULL,
                                     capture_output=True, text=True, timeout=150)
             if result.returncode != 0 or expected not in result.stdout:
@@ -50,12 +59,13 @@ def list_failures(name, node_binary, command_binary, port):
 
 
 def check_scenario():
-    previous = os.environ.get("CERTKV_33871786_BINARY")
-    require_setup(previous, "set CERTKV_33871786_BINARY to a build of 33871786")
-    cases = [("previous command line", get_binary(), previous, BASE_PORT), ("previous cluster", previous, get_binary(), BASE_PORT + CLUSTER_PORT_COUNT)]
-    failures = sum(map_parallel(lambda case: list_failures(*case), cases), [])
+    binaries = {commit: os.environ.get(f"CERTKV_{commit.upper()}_BINARY") for commit in MISSING_COMMANDS}
+    require_setup(all(binaries.values()), f"set CERTKV_COMMIT_BINARY to a build of each of {list(binaries)}")
+    cases = [(f"command line of {commit}", get_binary(), binary, MISSING_COMMANDS[commit]) for commit, binary in binaries.items()]
+    cases.append(("cluster of 33871786", binaries["33871786"], get_binary(), ()))
+    failures = sum(map_parallel(lambda index: list_failures(*cases[index], BASE_PORT + index * CLUSTER_PORT_COUNT), range(len(cases))), [])
     assert_behavior(not failures, f"{len(failures)} commands failed; the first is {failures[:1]}")
-    return f"{len(COMMANDS)} commands succeeded in both directions"
+    return f"the commands succeeded in {len(cases)} combinations"
 
 
 run_scenario(check_scenario)
