@@ -41,6 +41,7 @@ func (id LaneID) getKey() uint64 {
 // The start queue's mutex guards the fields that are not atomic.
 type lane struct {
 	window
+	isWrite     bool
 	mayOvertake atomic.Bool             // A new request may start although others wait.
 	tenants     map[uint64]*tenantQueue // those with waiters, or with slots that a waiter was granted
 	turns       tenantHeap              // those with waiters

@@ -19,8 +19,9 @@ const (
 	// Queued requests start in chunks of this size, which slow requests divide by up to maxChunkDivisor.
 	startsPerChunkOfCore = 64
 	maxChunkDivisor      = 16
-	// From this many requests per second, waiting takes over a tenth of the time.
-	minOvertakingRateOfCore = 10_000
+	// From this many reads per second, waiting takes a noticeable part of the time. The rate is far below what a core serves,
+	// because it is measured while requests wait, and other processes may leave the gateway a third of its cores.
+	minOvertakingRateOfCore = 3000
 	maxOvertakingLatency    = 100 * time.Millisecond
 
 	// A lane leaves as many of maxRequests free as it holds, up to laneHeadroom.
@@ -71,7 +72,7 @@ func (q *startQueue) getLane(id LaneID) *lane {
 	defer q.mutex.Unlock()
 	lanes := maps.Clone(*q.lanes.Load())
 	if lanes[id.getKey()] == nil {
-		created := &lane{tenants: map[uint64]*tenantQueue{}}
+		created := &lane{isWrite: id.IsWrite, tenants: map[uint64]*tenantQueue{}}
 		created.reset(id, eventloop.GetInstant())
 		lanes[id.getKey()] = created
 		q.lanes.Store(&lanes)
@@ -182,8 +183,9 @@ func (q *startQueue) startChunk() {
 func (q *startQueue) updateLanes(now eventloop.Instant) {
 	var rate float64
 	for _, l := range q.turns {
-		l.resizeIfDue(now)
-		rate += l.rate
+		if l.resizeIfDue(now); !l.isWrite { // A write costs several times its wait.
+			rate += l.rate
+		}
 	}
 	for _, l := range q.turns {
 		l.mayOvertake.Store(rate >= float64(minOvertakingRateOfCore*q.coreCount) && l.rate > 0 && l.latency < maxOvertakingLatency)

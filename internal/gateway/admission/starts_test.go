@@ -55,18 +55,26 @@ func TestWaitersForAShareAreBounded(t *testing.T) {
 	require.NoError(t, scheduler.WaitForShare(Request{TenantID: quietFlow.tenantID}, RequestWork, ReadCost))
 }
 
-func TestNewRequestOvertakesTheBacklogOnlyAtAHighRate(t *testing.T) {
-	for rate, expected := range map[float64]bool{minOvertakingRateOfCore: true, minOvertakingRateOfCore / 2: false} {
+func TestNewRequestOvertakesTheBacklogOnlyAtAHighRateOfReads(t *testing.T) {
+	for _, testCase := range []struct {
+		laneID     LaneID
+		rate       float64
+		isExpected bool
+	}{
+		{readLane, minOvertakingRateOfCore, true},
+		{readLane, minOvertakingRateOfCore / 2, false},
+		{LaneID{IsWrite: true}, 10 * minOvertakingRateOfCore, false},
+	} {
 		runModel(t, func(t *testing.T, m *model) {
-			l := m.starts.getLane(readLane)
-			l.rate, l.latency = rate, time.Millisecond
-			waiter := m.NewWaiter(Request{TenantID: 1, Deadline: time.Now().Add(time.Hour)}, readLane)
+			l := m.starts.getLane(testCase.laneID)
+			l.rate, l.latency = testCase.rate, time.Millisecond
+			waiter := m.NewWaiter(Request{TenantID: 1, Deadline: time.Now().Add(time.Hour)}, testCase.laneID)
 			waiter.Enqueue(eventloop.WorkFunc(func(*eventloop.Task) {}))
 			m.starts.updateLanes(eventloop.GetInstant())
-			slot, ok := m.TryStart(1, readLane, false)
+			slot, ok := m.TryStart(1, testCase.laneID, false)
 			slot.Release()
 			m.starts.refuseWaiter(waiter)
-			require.Equal(t, expected, ok)
+			require.Equal(t, testCase.isExpected, ok, "%+v", testCase)
 		})
 	}
 }
