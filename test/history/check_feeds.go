@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -33,9 +34,15 @@ type feedCheck struct {
 	changes       map[string][]receivedChange
 }
 
-func (a *analysis) checkFeeds(verdict *Verdict) {
-	keys := slices.Clone(a.sortedKeys)
-	for name, operations := range a.renewedKeys {
+// listFeedKeys returns the registers, the renewed keys, the counters, and the mirrors of atomic writes.
+func (a *analysis) listFeedKeys() []*keyHistory {
+	keys, otherKeys := slices.Clone(a.sortedKeys), maps.Clone(a.renewedKeys)
+	for _, operation := range a.history.Operations {
+		if name := (tenantKey{operation.Tenant, operation.Key}); operation.Kind == KindIncrement {
+			otherKeys[name] = append(otherKeys[name], operation)
+		}
+	}
+	for name, operations := range otherKeys {
 		key := &keyHistory{tenantKey: name, puts: map[Hash]*step{}}
 		for _, operation := range operations {
 			key.addStep(operation)
@@ -43,6 +50,20 @@ func (a *analysis) checkFeeds(verdict *Verdict) {
 		key.indexSteps()
 		keys = append(keys, key)
 	}
+	for _, key := range a.sortedKeys {
+		if slices.ContainsFunc(key.steps, func(s *step) bool { return s.operation.IsAtomic }) {
+			for index := range mirrorCount {
+				mirror := *key
+				mirror.key = formatMirror(key.key, 1+index)
+				keys = append(keys, &mirror)
+			}
+		}
+	}
+	return keys
+}
+
+func (a *analysis) checkFeeds(verdict *Verdict) {
+	keys := a.listFeedKeys()
 	for _, feed := range a.history.Feeds {
 		if len(feed.Pages) == 0 {
 			continue
@@ -57,7 +78,7 @@ func (a *analysis) checkFeeds(verdict *Verdict) {
 			}
 		}
 		for key, changes := range check.changes {
-			verdict.expect(feed.Prefix == "" && (isCounter(key) || isHotKey(key) && getMirroredKey(key) != key), "the feed of %s/%s has key %q, which is outside it or was never written: %v", feed.Tenant, feed.Prefix, key, changes)
+			verdict.expect(false, "the feed of %s/%s has key %q, which is outside it or was never written: %v", feed.Tenant, feed.Prefix, key, changes)
 		}
 	}
 }

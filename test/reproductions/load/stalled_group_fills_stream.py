@@ -11,6 +11,7 @@ from cluster import FIRST_INDEX_GROUP, assert_behavior, require_setup, run_scena
 from stress import IS_TRIGGER_OMITTED, StressCluster, enter_network_namespace
 
 RATE = 16_000
+STALL_SECONDS = 12
 
 
 def check_stall(cluster, names, tokens, light_token):
@@ -20,11 +21,11 @@ def check_stall(cluster, names, tokens, light_token):
     require_setup(not baseline["errors"], f"errors={baseline['errors']} without a fault")
     for name in [] if IS_TRIGGER_OMITTED else names:
         cluster.signal_node(name, signal.SIGSTOP)
-    summary = generator.run_phase("stalled", 11)
+    summary = generator.run_phase("stalled", STALL_SECONDS)
     generator.process.kill()
     for name in names:
         cluster.signal_node(name, signal.SIGCONT)
-    lost_count, light_count = (sum(row["counts"][name] for row in generator.rows[-11:]) for name in ("light lost", "light offered"))
+    lost_count, light_count = (sum(row["counts"][name] for row in generator.rows[-STALL_SECONDS:]) for name in ("light lost", "light offered"))
     message = f"tenant_count={len(tokens)}: errors={summary['errors']} light_lost={lost_count}/{light_count} min_goodput={summary['min_goodput']} of {RATE}"
     assert_behavior(light_count and not lost_count and not {"get no credit", "get no memory"} & set(summary["errors"]), message)
     cluster.require_healthy()
