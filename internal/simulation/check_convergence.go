@@ -30,6 +30,7 @@ func (w *world) checkConvergence() (hasConverged bool) {
 		return false
 	}
 	w.runCheck(CompletePast, (*clientProcess).finishKeyHistories)
+	w.runCheck(CompletePurge, (*clientProcess).verifyPurges)
 	w.runCheck(Convergence, (*clientProcess).verifyCluster)
 	w.keyHistories.settings = nil
 	return len(w.result.Violations) == 0

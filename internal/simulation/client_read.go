@@ -66,6 +66,17 @@ func (c *clientProcess) drawListBound(tenantPrefix []byte) []byte {
 	return slices.Concat(pickElement(c.world, keys)[wire.TenantIDSize:], make([]byte, c.random.IntN(2)))
 }
 
+func (c *clientProcess) runVariedScanClient() {
+	for {
+		if c.sleepFor(c.drawDuration(maxThinkTime)); !c.history.isLoadEnabled {
+			continue
+		}
+		if err := c.executeVariedScan(c.pickKey()); err != nil {
+			c.recordEvent("scan failed", "error", err)
+		}
+	}
+}
+
 // executeVariedScan is executeScan in either order, between bounds, and with or without values.
 func (c *clientProcess) executeVariedScan(indexKey []byte) error {
 	prefix := indexKey[:wire.TenantIDSize]

@@ -54,12 +54,15 @@ func (w *world) observePlacement(head *wire.Head, writer *operation) {
 
 // findValue returns the bytes that id names.
 func (w *world) findValue(id body.StorageID) []byte {
+	isNamed := func(hash body.Hash, size int) bool { // The last byte excludes most values without the cost of an error.
+		return hash[len(hash)-1] == id[len(id)-1] && id.VerifyHash(hash, size) == nil
+	}
 	for hash, value := range w.history.smallValues { // At most one matches, so the order does not matter.
-		if id.VerifyHash(hash, len(value)) == nil {
+		if isNamed(hash, len(value)) {
 			return value
 		}
 	}
-	index := slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.value != nil && id.VerifyHash(o.hash, o.size) == nil })
+	index := slices.IndexFunc(w.history.operations, func(o *operation) bool { return o.value != nil && isNamed(o.hash, o.size) })
 	return w.history.operations[index].value
 }
 

@@ -56,6 +56,8 @@ const (
 	StreamDelivery    Invariant = "stream delivery"
 	ExactCounters     Invariant = "exact counters"
 	CompletePast      Invariant = "complete past"
+	CompletePurge     Invariant = "complete purge"
+	TokenScope        Invariant = "token scope"
 	Convergence       Invariant = "convergence"
 	NoInternalFailure Invariant = "no internal failure"
 )
@@ -137,6 +139,7 @@ func (w *world) runPhases(options Options) {
 	}
 	w.history.isLoadEnabled = true
 	w.startKeyHistories(options.Seed)
+	w.client.startCoroutine(w.client.runPurgeClient)
 	for end := w.Now().Add(options.FaultDuration); w.Now().Before(end) && len(w.result.Violations) == 0; {
 		w.injectFault()
 		w.RunFor(w.pickMillis(5, 50, 300, 1000, 1500, 3000))

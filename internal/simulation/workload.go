@@ -132,6 +132,7 @@ type history struct {
 	isLoadEnabled bool
 	isClosed      bool     // the operations were checked before a declared loss
 	keys          [][]byte // ascending
+	purgedKeys    [][]byte
 	values        [][]byte
 	operations    []*operation // indexed by id
 	feeds         []*feed
@@ -179,7 +180,7 @@ func (c *clientProcess) runClient() {
 		case choice < 50:
 			c.executeCompareAndSet(key)
 		case choice < 57:
-			if err := c.executeVariedScan(key); err != nil {
+			if err := c.executeScan(key); err != nil {
 				c.recordEvent("scan failed", "error", err)
 			}
 		default:

@@ -40,6 +40,14 @@ var simulatedDefects = []struct {
 		substitution{"control/index/state/history_records.go", "if !stored.exists {", "if false && !stored.exists {"},
 	},
 	{
+		"purged tenant accepts puts", "", simulation.CompletePurge,
+		substitution{"control/index/state/apply_command.go", "case m.Tenants.IsDeleted(store.GetTenantID(key)):", "case false && m.Tenants.IsDeleted(store.GetTenantID(key)):"},
+	},
+	{
+		"scope covers every key", "", simulation.TokenScope,
+		substitution{"gateway/inflight/authorize.go", "|| scope.CoversKeys(key, isPrefix) {", "|| true {"},
+	},
+	{
 		"migration skips a key", "", simulation.Convergence,
 		substitution{"control/index/state/migration.go", "bytes.Clone(databaseKey[1:])", "append(bytes.Clone(databaseKey[1:]), 0)"},
 	},
