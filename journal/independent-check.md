@@ -489,3 +489,50 @@ and a stream ends early when no copy can be read. The script cannot see the faul
 
 No node crashed. One error was logged in the second run, by a scrub whose replica had stopped. The largest resident sizes in that run were 2,689 MiB for a control node, within the rule in `cli.md`,
 573 MiB for a storage node and 587 MiB for a gateway. Power losses limited the uptime of control and storage nodes to about 10 minutes, so these runs exclude no slow leak.
+
+## Promises and checks at peak load
+
+The earlier runs had a light recorded load beside an unrecorded heavy one, and each used one interface. `TestPromisesAtPeakLoad` ([method](../test/README.md#the-run-at-peak-load)) records all of its load, on three interfaces at once.
+
+### What is promised, and what checks it
+
+"Peak" is a check of that run's record, under the name in `docs/guarantees.md`. The other tests have no such load. The table was made from the tests' names and descriptions; only the recorded checks were read line by line.
+
+| promise | source | peak | other checks | not checked |
+|---|---|---|---|---|
+| An acknowledged put never vanishes or changes | requirements | `acknowledged-values-present`, `hashes-match` | `TestPowerLoss`, `TestRandomFaults`, the simulation | |
+| It has verified copies in 2 domains when it is acknowledged, and survives the loss of one | requirements | `copies-in-two-domains`: 3 at the end | `TestTwoMembersKilled`, `TestOneStorageDomainAcknowledgesNoPut`, `TestLossOfEachDomain`, I1 | a domain's loss with a recorded peak load |
+| Reads, conditions and atomic writes are linearizable, also on a side that is cut off | requirements, `atomic.md` | `linearizable` | `TestSymmetricPartition`, `TestOneWayPartitions`, I2 | |
+| Deleted and expired keys stay absent, and expire on time | requirements, `guarantees.md` | `removed-keys-stay-absent`, `expiry-punctual` | `test/fault/clock_test.go`, I5 | `expires_at` in a record; only `test/soak/check-expiry.py` sends it under faults |
+| No referenced body is collected | requirements | a get and a locate of every key, with shared bodies | `TestCollection*`, I4 | |
+| Scans are complete, in either order | requirements, `api.md` | `scans-complete` | I7 | delimiters under faults |
+| Repair starves no requests; certification is batched | requirements | | `test/reproductions/{repair,load}` | it is [missed at peak](../docs/known-issues.md#under-load) |
+| 2 billion keys, 180 TB, 600 nodes | requirements | | `scripts/scale` | the full size is extrapolated |
+| At most once; refusals have no effect; versions increase | `guarantees.md` | the three checks of those names | `TestLostCommitReplies`, `TestAttemptDelayedByProxyTakesNoEffect`, I6 | |
+| Statuses, attributes, replies in 10 s, progress | `guarantees.md` | `replies-conform`, `progress` | `test/conformance` | a gateway that is paused for over 5 s has no bound |
+| Copies, puts by hash, renewals, prefix deletes, ranges | `api.md` | all checks | `test/api` | |
+| Change feeds | `api.md` | `changes-complete`, now with counters and every key of an atomic write | the simulation | an omitted expiry; waits for one key under faults |
+| Increments | `atomic.md` | `increments-exact` | the simulation | increments that race with puts of their key, in a record |
+| Reads of the past; reverts | `history.md` | `past-is-stable`, within 100 ms | the simulation, `cmd/certkv` | `/v1/versions` and `revert` in a record; pruning by quota under faults |
+| An edge host never goes back, and serves nothing expired or revoked | `edge.md` | `no-host-goes-back`, `expiry-punctual`, `tokens-are-enforced` | `TestWorkersKeepTheirGuaranteesThroughEdgeProcesses`, `internal/edge` | edge tokens under faults; the systemd units are never started |
+| New tokens work at once; scopes, expiry and revocation hold | `scoped-tokens.md`, `guarantees.md` | `tokens-are-enforced` | `test/api/scoped_token_test.go`, `test/fault/revocation_test.go` | `rotate-secret`, `max_bytes` and CORS under faults |
+| A purge removes keys, history and bodies, and nothing else | `tenants.md` | the files of each purged tenant, and its token | the simulation, `cmd/certkv`, `test/soak/check-tenant-deletion.py` | the bodies of up to 1 MiB on real disks |
+| Streams and batches answer as HTTP does | `streams.md`, `api.md` | all checks, for streams | `TestBatchedOperationsKeepTheirGuarantees`, `test/api/stream_test.go` | |
+| The Workers KV API has the same guarantees | `workers-kv.md` | | `TestRandomFaults/workers`, `test/clients`, `test/soak/check-bulk.py` | at peak load |
+| The clients write at most once, and verify values | `go-client.md`, the TypeScript README | the Go client, inside the edge processes | `client`, `clients/typescript/test`, `test/reproductions/tools` | the TypeScript client in a record |
+| Rate limits, quotas, billing, fair share, isolation | `tenants.md`, `api.md` | | `test/conformance`, `test/fault/rate_limit_test.go`, `test/soak`, `test/reproductions/security` | exact billing under faults and load |
+| Damage, rollbacks, second processes, wrong clocks, recovery commands | `guarantees.md`, `recovery.md` | equal digests at the end | the scenarios in `test/README.md`, `test/reproductions/{loss,exceptions}`, the simulation | any of them at peak load |
+| Drains, growth, restarts and upgrades fail no request; old data opens | `maintenance.md`, `deployment.md`, `formats.md` | | `TestRollingRestartFailsNoRequest`, `TestCrashesDuringReconfiguration`, `TestUpgradeFromThePreviousReleaseRolls`, `test/formats` | a rolling restart [does fail some at peak](../docs/known-issues.md#under-load) |
+| Backups, restores, imports and exports | `backup.md`, `cli.md` | | `test/backup`, `historycheck -backup-repository`, `internal/cli`, `test/reproductions/tools` | a backup under faults in any automatic test |
+| Status, alerts, proxies, HTTPS, input limits | `maintenance.md`, `deployment.md`, `api.md` | | `test/api`, `test/conformance`, `test/archive` | |
+
+### Checks that had become weaker
+
+| check | weakness | now |
+|---|---|---|
+| `stalled_group_fills_stream` | stalled for 11 s | 12 s again |
+| `changes-complete` | accepted any change of a counter or of an atomic write's other keys | these keys need a cause and a complete feed, like all others |
+| the simulation's scans | only 1 in 12 was still plain | the 12 clients scan as before, and a further one varies the options |
+| the simulation's requests | up to 90% had moved to streams | the 12 clients use none, and up to 11 further ones use only streams |
+
+The added load first raised a seed's CPU time from 9.7 to 16 s (4 seeds). A third of that was the oracle, which built an error for each value that it compared. Without that, 60 seeds took 9 s each.

@@ -32,10 +32,7 @@ func runEdgeScenario(t *testing.T, driver history.Driver, prepare func(*scenario
 		prepare(s)
 		s.options.MaxReplyTime = 0 // An edge process repeats a request for up to 30 s.
 		edges, gateways, isNative := s.ListNodes(testcluster.Edge), s.ListNodes(testcluster.Gateway), driver.HasVersions()
-		var nativeEndpoints []string
-		for _, name := range edges {
-			nativeEndpoints = append(nativeEndpoints, "http://"+s.GetNode(name).APIAddress)
-		}
+		nativeEndpoints := s.listNativeEdgeEndpoints()
 		endpoints := s.listEndpoints(edges)
 		if isNative {
 			endpoints = nativeEndpoints
@@ -50,12 +47,6 @@ func runEdgeScenario(t *testing.T, driver history.Driver, prepare func(*scenario
 		// A move expires the cursors of its keys, so only those of the other tenants last through several faults.
 		s.startRangeMovesOf(s.recorder.GetTenants()[tenantCount/2:])
 
-		cutOffEdge := func(targets ...string) injector {
-			return func(s *scenario, names ...string) func() {
-				s.CutOffEdge(names[0], targets...)
-				return s.HealNetwork
-			}
-		}
 		// The edge processes give up on the gateway, and repeat the writes that it will still receive.
 		pauseBeyondTimeout := func(s *scenario, names ...string) func() {
 			defer time.Sleep(11 * time.Second)
@@ -78,14 +69,24 @@ func runEdgeScenario(t *testing.T, driver history.Driver, prepare func(*scenario
 			s.WaitUntil("every tenant is served on every host", func(context.Context) error { return s.probeService(endpoints...) })
 		}
 		s.WaitUntilHealthy()
-
-		hitCount := 0
-		for _, operation := range s.recorder.GetHistory().Operations {
-			if operation.GetResult().IsCacheHit {
-				hitCount++
-			}
-		}
-		t.Logf("the edge processes answered %d gets by themselves", hitCount)
-		require.Greater(t, hitCount, 100)
+		s.requireCacheHits()
 	}, func(options *testcluster.Options) { options.EdgeCount = 2 })
+}
+
+func (s *scenario) listNativeEdgeEndpoints() (endpoints []string) {
+	for _, name := range s.ListNodes(testcluster.Edge) {
+		endpoints = append(endpoints, "http://"+s.GetNode(name).APIAddress)
+	}
+	return endpoints
+}
+
+func (s *scenario) requireCacheHits() {
+	hitCount := 0
+	for _, operation := range s.recorder.GetHistory().Operations {
+		if operation.GetResult().IsCacheHit {
+			hitCount++
+		}
+	}
+	s.t.Logf("the edge processes answered %d gets by themselves", hitCount)
+	require.Greater(s.t, hitCount, 100)
 }

@@ -31,6 +31,13 @@ func cutOffNodes(kind testcluster.PartitionKind) injector {
 	}
 }
 
+func cutOffEdge(gateways ...string) injector {
+	return func(s *scenario, names ...string) func() {
+		s.CutOffEdge(names[0], gateways...)
+		return s.HealNetwork
+	}
+}
+
 // cutOffOthers is cutOffNodes with the direction reversed.
 func cutOffOthers(kind testcluster.PartitionKind) injector {
 	return func(s *scenario, names ...string) func() {

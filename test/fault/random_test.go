@@ -17,13 +17,17 @@ var randomDuration = flag.Duration("duration", 2*time.Minute, "duration of the s
 // startRangeMoves keeps moving halves of the prefixes that the workload writes and scans.
 func (s *scenario) startRangeMoves() { s.startRangeMovesOf(s.recorder.GetTenants()) }
 
-func (s *scenario) startRangeMovesOf(tenants []string) {
-	var groupIDs []uint32
+func (s *scenario) listIndexGroupIDs() (groupIDs []uint32) {
 	for _, group := range s.GetStatus().Groups {
 		if group.Kind == admin.GroupIndex {
 			groupIDs = append(groupIDs, group.ID)
 		}
 	}
+	return groupIDs
+}
+
+func (s *scenario) startRangeMovesOf(tenants []string) {
+	groupIDs := s.listIndexGroupIDs()
 	s.moverCount++
 	random := rand.New(rand.NewPCG(*seed, s.moverCount))
 	s.startRepeatedCall("/v1/admin/ranges/move", func() any {

@@ -7,14 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane/certkv/client"
-	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/test/history"
 	"github.com/corvane/certkv/test/testcluster"
 )
@@ -33,9 +31,8 @@ func (s *scenario) putStreamedValue() (value []byte, holders []string) {
 }
 
 func (s *scenario) findHolders(value []byte, expectedCount int) (holders []string, err error) {
-	pattern := fmt.Sprintf("*-%s-*.body", body.Sum(value))
 	for _, name := range s.ListNodes(testcluster.Storage) {
-		if paths, _ := filepath.Glob(filepath.Join(s.GetNode(name).DataDirectory, pattern)); len(paths) > 0 {
+		if len(findBodyFiles(s.GetNode(name).DataDirectory, value)) > 0 {
 			holders = append(holders, name)
 		}
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -41,6 +42,8 @@ const (
 	PromiseRefusals Promise = "refusals-have-no-effect"
 	// PromiseVersions: a key's version increases with each write, across deletes too.
 	PromiseVersions Promise = "versions-increase"
+	// PromiseTokens: a token is refused outside its scope, from its expiry on, and 5 s after its revocation.
+	PromiseTokens Promise = "tokens-are-enforced"
 	// PromiseReplies: every reply has a documented status and form, and arrives within 10 s.
 	PromiseReplies Promise = "replies-conform"
 	// PromiseProgress: the cluster serves requests, and all of them once the faults have ended.
@@ -51,8 +54,10 @@ const (
 type Options struct {
 	// ClockTolerance is how far from its due time a value may expire.
 	ClockTolerance time.Duration
-	// HasSharedClock states that all nodes read one correct clock. An expiry may then be early only by maxRoundingError.
+	// HasSharedClock states that all nodes read one correct clock. An expiry may then be early only by MaxRoundingError.
 	HasSharedClock bool
+	// MaxExpiryDelay is how late a value may expire. 0 stands for ClockTolerance plus 1 s.
+	MaxExpiryDelay time.Duration
 	// MaxReplyTime bounds each attempt, including its transfer. 0 disables the check, for runs in
 	// which gateways themselves are paused or cut off from the client.
 	MaxReplyTime time.Duration
@@ -75,13 +80,13 @@ func GetDefaultOptions() Options {
 const (
 	maxExamples   = 3
 	maxReplyDelay = 10 * time.Second
-	// maxRoundingError covers the truncation of clock samples and timestamps to milliseconds.
-	maxRoundingError = 10 * time.Millisecond
+	// MaxRoundingError covers the truncation of clock samples and timestamps to milliseconds.
+	MaxRoundingError = 10 * time.Millisecond
 )
 
 func (o Options) getEarlyExpiryTolerance() time.Duration {
 	if o.HasSharedClock {
-		return maxRoundingError
+		return MaxRoundingError
 	}
 	return o.ClockTolerance
 }
@@ -93,6 +98,21 @@ type Verdict struct {
 	CheckCount     int
 	ViolationCount int
 	Examples       []string
+	// Maxima has the worst value of each measure that the promise bounds.
+	Maxima map[string]time.Duration
+}
+
+func (v *Verdict) recordMaximum(measure string, value time.Duration) {
+	if previous, ok := v.Maxima[measure]; !ok || value > previous {
+		v.Maxima[measure] = value
+	}
+}
+
+func (v *Verdict) formatMaxima() (text string) {
+	for _, measure := range slices.Sorted(maps.Keys(v.Maxima)) {
+		text += fmt.Sprintf("; %s: at most %.3fs", measure, v.Maxima[measure].Seconds())
+	}
+	return text
 }
 
 // expect counts one case, and a violation unless condition holds.
@@ -131,10 +151,11 @@ func Check(history *History, options Options) Report {
 		{PromiseAtMostOnce, analyzed.checkAtMostOnce},
 		{PromiseRefusals, analyzed.checkRefusals},
 		{PromiseVersions, analyzed.checkVersions},
+		{PromiseTokens, analyzed.checkTokens},
 		{PromiseReplies, analyzed.checkReplies},
 		{PromiseProgress, analyzed.checkProgress},
 	} {
-		verdict := Verdict{Promise: checker.promise}
+		verdict := Verdict{Promise: checker.promise, Maxima: map[string]time.Duration{}}
 		checker.check(&verdict)
 		report = append(report, verdict)
 	}
@@ -157,10 +178,10 @@ func (r Report) String() string {
 	var lines []string
 	for _, verdict := range r {
 		if verdict.ViolationCount == 0 {
-			lines = append(lines, fmt.Sprintf("ok       %s (%d checks)", verdict.Promise, verdict.CheckCount))
+			lines = append(lines, fmt.Sprintf("ok       %s (%d checks%s)", verdict.Promise, verdict.CheckCount, verdict.formatMaxima()))
 			continue
 		}
-		lines = append(lines, fmt.Sprintf("VIOLATED %s (%d of %d checks)", verdict.Promise, verdict.ViolationCount, verdict.CheckCount))
+		lines = append(lines, fmt.Sprintf("VIOLATED %s (%d of %d checks%s)", verdict.Promise, verdict.ViolationCount, verdict.CheckCount, verdict.formatMaxima()))
 		for _, example := range slices.Sorted(slices.Values(verdict.Examples)) {
 			lines = append(lines, "    "+strings.ReplaceAll(example, "\n", "\n        "))
 		}

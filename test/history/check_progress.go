@@ -66,6 +66,8 @@ func (r *Request) getVariantName() string {
 	switch {
 	case r.BackupID != "":
 		return "restored"
+	case r.Denial != "":
+		return fmt.Sprintf("%s-%s", r.Kind, r.Denial)
 	case r.AsOf != 0:
 		return fmt.Sprintf("%s-as-of", r.Kind)
 	case r.IsAtomic:

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -91,8 +92,7 @@ func (k *keyHistory) mayBePresent(start, end time.Duration) bool {
 }
 
 func (a *analysis) checkExpiry(verdict *Verdict) {
-	// The API states expiry in whole seconds, so a server may round a deadline up.
-	lateTolerance := a.options.ClockTolerance + time.Second
+	lateTolerance := cmp.Or(a.options.MaxExpiryDelay, a.options.ClockTolerance+time.Second)
 	for _, operations := range a.renewedKeys {
 		checkRenewals(verdict, operations, a.options.getEarlyExpiryTolerance(), lateTolerance)
 	}
@@ -104,7 +104,9 @@ func (a *analysis) checkExpiry(verdict *Verdict) {
 		}
 		if put != nil && put.getTTL() != 0 && put.isCommittedPut() {
 			sentAt := observed.call + observed.operation.getStaleness() // No cache may prolong a value's life.
-			verdict.expect(sentAt <= put.end+put.getTTL()+lateTolerance, "%s\nis returned after its expiry by\n%s", put.operation, observed.operation)
+			lateness := sentAt - put.end - put.getTTL()
+			verdict.recordMaximum("lateness", lateness)
+			verdict.expect(lateness <= lateTolerance, "%s\nis returned after its expiry by\n%s", put.operation, observed.operation)
 		}
 	}
 	for _, key := range a.sortedKeys {
@@ -177,10 +179,15 @@ func (a *analysis) checkReplies(verdict *Verdict) {
 	for _, operation := range a.history.Operations {
 		for _, attempt := range operation.Attempts {
 			verdict.expect(!attempt.IsMalformed, "status %d, %s: %s", attempt.Status, attempt.Error, operation)
-			if delay := attempt.getReplyDelay(); operation.Kind != KindLocate && slices.Contains(a.options.StableEndpoints, attempt.Endpoint) {
+			if operation.Kind == KindLocate {
+				continue
+			}
+			verdict.recordMaximum("duration of an attempt", attempt.Return-attempt.Call)
+			if delay := attempt.getReplyDelay(); slices.Contains(a.options.StableEndpoints, attempt.Endpoint) {
+				verdict.recordMaximum("reply delay of a stable endpoint", delay)
 				verdict.expect(delay <= maxReplyDelay, "the attempt at %s had no reply %s after its request, expected at most %s: %s", attempt.Call, delay, maxReplyDelay, operation)
 			}
-			if duration := attempt.Return - attempt.Call; a.options.MaxReplyTime != 0 && operation.Kind != KindLocate {
+			if duration := attempt.Return - attempt.Call; a.options.MaxReplyTime != 0 {
 				verdict.expect(duration <= a.options.MaxReplyTime, "an attempt took %s (connected after %s, sent after %s), expected at most %s: %s",
 					duration, attempt.ConnectedAfter, attempt.SentAfter, a.options.MaxReplyTime, operation)
 			}

@@ -44,7 +44,7 @@ func formatMetadata(hash Hash) string { return fmt.Sprintf(`{"hash":"%s"}`, hash
 // NewHTTPClient returns a client that uses no proxy and follows no redirect.
 func NewHTTPClient() *http.Client {
 	return &http.Client{
-		Transport:     &http.Transport{MaxIdleConnsPerHost: maxConcurrentTasks, IdleConnTimeout: 5 * time.Second, DisableCompression: true},
+		Transport:     &http.Transport{MaxIdleConnsPerHost: defaultMaxActiveTasks, IdleConnTimeout: 5 * time.Second, DisableCompression: true},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }
@@ -113,6 +113,8 @@ func classifyExchange(request *Request, result exchange, decode func(*Reply) err
 		if result.connectionCount == 1 {
 			reply.Outcome = OutcomeRejected
 		}
+	case request.Denial != "" && (status == http.StatusUnauthorized || status == http.StatusForbidden):
+		reply.Outcome, reply.Error = OutcomeRejected, summarizeErrorBody(result.body)
 	case status == http.StatusPreconditionFailed && isConditional:
 		reply.Outcome = OutcomePreconditionFailed
 	case status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable:
@@ -126,6 +128,9 @@ func classifyExchange(request *Request, result exchange, decode func(*Reply) err
 	default:
 		reply.Error = summarizeErrorBody(result.body)
 		reply.IsMalformed = status != http.StatusGatewayTimeout || !request.isWrite()
+	}
+	if request.Denial != "" && reply.Outcome == OutcomeUnknown {
+		reply.Outcome = OutcomeRejected // It must have no effect, whatever became of its reply.
 	}
 	return reply
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"github.com/corvane/certkv/internal/encoding/stream"
@@ -18,6 +19,31 @@ type StreamDriver struct {
 	StreamedCount *atomic.Int64
 }
 
+// MixedDriver is StreamDriver for the endpoints from ConvertToStreamEndpoints, and NativeDriver for the others.
+type MixedDriver StreamDriver
+
+const streamScheme = "stream"
+
+// ConvertToStreamEndpoints takes endpoints of plain HTTP.
+func ConvertToStreamEndpoints(endpoints []string) (converted []string) {
+	for _, endpoint := range endpoints {
+		converted = append(converted, streamScheme+strings.TrimPrefix(endpoint, "http"))
+	}
+	return converted
+}
+
+type mixedTransport struct{ plain, streamed http.RoundTripper }
+
+// RoundTrip implements http.RoundTripper.
+func (t mixedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Scheme != streamScheme {
+		return t.plain.RoundTrip(request)
+	}
+	request = request.Clone(request.Context())
+	request.URL.Scheme = "http"
+	return t.streamed.RoundTrip(request)
+}
+
 // selectHTTPClient returns the client for the requests of driver.
 func selectHTTPClient(driver Driver, base *http.Client) *http.Client {
 	switch driver := driver.(type) {
@@ -25,6 +51,8 @@ func selectHTTPClient(driver Driver, base *http.Client) *http.Client {
 		return &http.Client{Transport: batchclient.NewTransport(base.Transport, 0), CheckRedirect: base.CheckRedirect}
 	case StreamDriver:
 		return &http.Client{Transport: streamTransport{stream.NewTransport(base.Transport, 0), driver.StreamedCount}, CheckRedirect: base.CheckRedirect}
+	case MixedDriver:
+		return &http.Client{Transport: mixedTransport{base.Transport, selectHTTPClient(StreamDriver(driver), base).Transport}, CheckRedirect: base.CheckRedirect}
 	}
 	return base
 }

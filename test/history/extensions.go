@@ -42,11 +42,8 @@ func (r *Recorder) EnableExtensions(ctx context.Context) error {
 		if settings["history"] != nil {
 			enabled.historyStart = time.Now().Unix() + 3
 		}
-		var minted struct {
-			Token string `json:"token"`
-		}
-		scope := map[string]any{"prefix": workloadPrefix, "operations": []string{"read", "write", "delete", "list"}, "ttl": 3600}
-		if err := (Admin{r.admin.HTTPClient, r.admin.Endpoints, r.tokens[tenant]}).Call(ctx, http.MethodPost, "/v1/tokens", scope, &minted); err != nil {
+		minted, err := r.createScopedToken(ctx, r.tokens[tenant], workloadPrefix, 3600)
+		if err != nil {
 			return err
 		}
 		enabled.scopedToken, r.extensions[tenant] = minted.Token, enabled

@@ -37,6 +37,19 @@ func (b *builder) scanInReverse(end string, keys ...string) {
 	b.add(Request{Kind: KindList, Prefix: "k", End: end, Limit: 10, ScanID: 1 << 40, IsReverse: true}, Reply{Outcome: OutcomeOK, Entries: makePage(keys...)})
 }
 
+// startTenantFeed takes a cursor of all keys.
+func (b *builder) startTenantFeed() {
+	b.startFeed()
+	b.Feeds[len(b.Feeds)-1].Prefix = ""
+}
+
+// putAtomically puts the key "k" and its mirrors after a cursor, and then reads the changes of the first keyCount of them.
+func (b *builder) putAtomically(keyCount int) {
+	b.startTenantFeed()
+	b.putKey("k", "b", 2).IsAtomic = true
+	b.readFeed([]Change{{"k", 2, false}, {formatMirror("k", 1), 2, false}, {formatMirror("k", 2), 2, false}}[:keyCount]...)
+}
+
 // Each case follows a put of "a" with version 1 under the key "k".
 var plantedExtensionCases = []plantedCase{
 	{"lost increment", PromiseCounters, func(b *builder) {
@@ -67,6 +80,12 @@ var plantedExtensionCases = []plantedCase{
 		b.putKey("k", "b", 2)
 		b.add(Request{Kind: KindList, Prefix: mirrorPrefix, Limit: 10}, Reply{Outcome: OutcomeOK, Entries: []*Entry{{formatMirror("k", 1), 1, sumText("a")}}})
 	}},
+	{"feed invents a counter", PromiseFeeds, func(b *builder) { b.startTenantFeed(); b.readFeed(Change{testCounter, 2, false}) }},
+	{"feed invents a mirror", PromiseFeeds, func(b *builder) { b.startTenantFeed(); b.readFeed(Change{formatMirror("k-hot-1", 1), 2, false}) }},
+	{"feed omits an increment", PromiseFeeds, func(b *builder) { b.startTenantFeed(); b.incrementCounter(1, makeCounterReply(1, 2)); b.readFeed() }},
+	{"feed omits a mirror", PromiseFeeds, func(b *builder) { b.putAtomically(mirrorCount) }},
+	{"revoked token reads", PromiseTokens, func(b *builder) { b.getKey("k", "a", 1).Denial = DenialRevoked }},
+	{"expired token finds a key absent", PromiseTokens, func(b *builder) { b.add(Request{Kind: KindGet, Key: "x", Denial: DenialExpired}, absentReply) }},
 	{"reverse scan ascends", PromiseScans, func(b *builder) { b.scanInReverse("", "k", "k2") }},
 	{"reverse scan omits a key", PromiseScans, func(b *builder) { b.scanInReverse("", "k2") }},
 	{"scan includes its end", PromiseScans, func(b *builder) { b.scanInReverse("k2", "k2", "k") }},
@@ -79,10 +98,16 @@ func TestCheckAcceptsLegalExtensions(t *testing.T) {
 			b.incrementCounter(2, makeCounterReply(2, 2), makeCounterReply(2, 2))
 			b.getCounter(3, 3)
 		},
-		"past before a put":    func(b *builder) { b.putAndGetPast(2, 1, 1) },
-		"past after a put":     func(b *builder) { b.putAndGetPast(7, 2) },
-		"reverse scan":         func(b *builder) { b.scanInReverse("", "k2", "k") },
-		"bounded reverse scan": func(b *builder) { b.scanInReverse("k2", "k") },
+		"feed has an increment": func(b *builder) {
+			b.startTenantFeed()
+			b.incrementCounter(1, makeCounterReply(1, 2))
+			b.readFeed(Change{testCounter, 2, false})
+		},
+		"feed has every mirror": func(b *builder) { b.putAtomically(1 + mirrorCount) },
+		"past before a put":     func(b *builder) { b.putAndGetPast(2, 1, 1) },
+		"past after a put":      func(b *builder) { b.putAndGetPast(7, 2) },
+		"reverse scan":          func(b *builder) { b.scanInReverse("", "k2", "k") },
+		"bounded reverse scan":  func(b *builder) { b.scanInReverse("k2", "k") },
 	} {
 		report := Check(buildHistory(func(b *builder) { b.putKey("k", "a", 1); addCase(b) }), GetDefaultOptions())
 		require.Empty(t, report.ListViolations(), "%s: %s", name, report)

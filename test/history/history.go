@@ -121,6 +121,10 @@ type Request struct {
 	IsAtomic    bool `json:",omitzero"`
 	MirrorIndex int  `json:",omitzero"`
 	IsScoped    bool `json:",omitzero"`
+	// Denial is empty if the request's token is valid.
+	Denial Denial `json:",omitzero"`
+	// token, unless empty, replaces the tenant's.
+	token string
 	// AsOf is the Unix time that a get or list reads, and AsOfTime that time in the history.
 	AsOf     int64         `json:",omitzero"`
 	AsOfTime time.Duration `json:",omitzero"`
@@ -274,6 +278,7 @@ func (o *Operation) String() string {
 	appendIf(o.IsAtomic, " atomic=%t", true)
 	appendIf(o.MirrorIndex != 0, " mirror=%d", o.MirrorIndex)
 	appendIf(o.IsScoped, " scoped=%t", true)
+	appendIf(o.Denial != "", " token=%s", o.Denial)
 	appendIf(o.AsOf != 0, " as-of=%.3fs", o.AsOfTime.Seconds())
 	appendIf(o.End != "", " bounds=%q", []string{o.Start, o.End})
 	appendIf(o.IsReverse, " reverse=%t", true)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,11 +22,11 @@ type Recorder struct {
 	// extensions is nil before EnableExtensions.
 	extensions map[string]*tenantExtensions
 
-	mutex     sync.Mutex
-	endpoints []string
-	usesEdges bool
-	history   History
-	entries   entryTable
+	mutex         sync.Mutex
+	endpoints     []string
+	edgeEndpoints []string
+	history       History
+	entries       entryTable
 }
 
 // NewRecorder creates tenantCount tenants with random names, so that the history starts from empty
@@ -61,14 +62,21 @@ func (r *Recorder) SetEndpoints(endpoints []string) {
 	r.endpoints = endpoints
 }
 
-// UseEdges is SetEndpoints for edge processes, before the first request. They have no admin route, so locates go to the gateways.
-func (r *Recorder) UseEdges(endpoints []string) { r.endpoints, r.usesEdges = endpoints, true }
+// UseEdges is SetEndpoints for edge processes and any gateways beside them, while no request is in progress. Locates go
+// only to gateways, and gets that permit staleness only to edge processes.
+func (r *Recorder) UseEdges(edgeEndpoints []string, gatewayEndpoints ...string) {
+	r.endpoints, r.edgeEndpoints = slices.Concat(edgeEndpoints, gatewayEndpoints), edgeEndpoints
+}
 
-func (r *Recorder) chooseEndpoint() string {
+func (r *Recorder) listEndpoints() []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.endpoints[rand.IntN(len(r.endpoints))]
+	return r.endpoints
 }
+
+func (r *Recorder) chooseEndpoint() string { return chooseElement(r.listEndpoints()) }
+
+func chooseElement(elements []string) string { return elements[rand.IntN(len(elements))] }
 
 // AddEvent records that description happens now.
 func (r *Recorder) AddEvent(description string) {
@@ -117,8 +125,11 @@ func newOperation(request Request, value []byte) *Operation {
 }
 
 func (r *Recorder) sendAttempt(endpoint string, operation *Operation, value []byte) Reply {
-	if r.usesEdges && operation.Kind == KindLocate {
-		endpoint = r.admin.Endpoints[rand.IntN(len(r.admin.Endpoints))]
+	switch isEdge := slices.Contains(r.edgeEndpoints, endpoint); {
+	case isEdge && operation.Kind == KindLocate:
+		endpoint = chooseElement(r.admin.Endpoints)
+	case !isEdge && operation.CacheTTLSeconds != 0:
+		endpoint = chooseElement(r.edgeEndpoints)
 	}
 	encoded, token, decode := r.encodeRequest(&operation.Request, value)
 	attempt, result := r.sendEncoded(endpoint, token, &operation.Request, encoded, decode)
@@ -151,7 +162,7 @@ func (r *Recorder) encodeRequest(request *Request, value []byte) (_ HTTPRequest,
 	if request.Kind == KindLocate {
 		return encodeLocate(request), r.admin.Token, func(_ http.Header, body []byte, reply *Reply) error { return decodeLocate(body, reply) }
 	}
-	if token = r.tokens[request.Tenant]; request.IsScoped {
+	if token = cmp.Or(request.token, r.tokens[request.Tenant]); request.IsScoped {
 		token = r.extensions[request.Tenant].scopedToken
 	}
 	return r.driver.EncodeRequest(request, value), token, func(header http.Header, body []byte, reply *Reply) error {

@@ -53,6 +53,12 @@ func (t *task) runTask(ctx context.Context) {
 	}
 }
 
+func (t *task) sleep(ctx context.Context, duration time.Duration) bool {
+	t.workload.activeTaskCount.Add(-1)
+	defer t.workload.activeTaskCount.Add(1)
+	return sleep(ctx, duration)
+}
+
 func (t *task) makeUniqueValue() []byte {
 	return t.workload.makeValueByID(t.workload.lastValueID.Add(1))
 }
@@ -173,7 +179,7 @@ func (t *task) followExpiry(ctx context.Context) {
 	const pollCount = 10
 	overwriteIndex := t.random.IntN(3 * pollCount)
 	pollInterval := time.Duration(expiring.TTLSeconds+3) * time.Second / pollCount
-	for i := 0; i < pollCount && sleep(ctx, pollInterval); i++ {
+	for i := 0; i < pollCount && t.sleep(ctx, pollInterval); i++ {
 		if i == overwriteIndex {
 			t.writeKey(ctx, request, t.makeUniqueValue())
 		}

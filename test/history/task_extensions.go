@@ -64,7 +64,7 @@ func (t *task) readPastKey(ctx context.Context) {
 	}
 	if request = t.addPastTime(request); request.AsOf != 0 {
 		t.recorder.Send("", t.addRoute(request), nil)
-		sleep(ctx, time.Duration(t.random.Int64N(int64(5*time.Second))))
+		t.sleep(ctx, time.Duration(t.random.Int64N(int64(5*time.Second))))
 		t.recorder.Send("", t.addRoute(request), nil)
 	}
 }

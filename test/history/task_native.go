@@ -71,7 +71,7 @@ func (t *task) followRenewals(ctx context.Context) {
 	for range 3 {
 		t.writeKey(ctx, Request{Kind: KindRenew, Key: key, TTLSeconds: ttlChoices[t.random.IntN(len(ttlChoices))]}, nil)
 		t.getKey(key)
-		if !sleep(ctx, time.Duration(t.random.Int64N(int64(5*time.Second)))) {
+		if !t.sleep(ctx, time.Duration(t.random.Int64N(int64(5*time.Second)))) {
 			return
 		}
 		t.getKey(key)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -17,8 +18,8 @@ const (
 	// MaxValueSize is the API's limit on a value.
 	MaxValueSize = 25 << 20
 
-	maxConcurrentTasks = 512
-	hotKeysPerTenant   = 3
+	defaultMaxActiveTasks = 512
+	hotKeysPerTenant      = 3
 	// These two bound the cost of the linearizability search, which is exponential in the first and
 	// quadratic in the second. A hot key is replaced by a new one after maxOperationsPerHotKey.
 	maxConcurrencyPerHotKey = 6
@@ -38,13 +39,17 @@ type Workload struct {
 	CachedGetPercent int
 	// WideSizePercent is the share of values whose size is log-uniform from 2 KiB to 8 MiB, 1 MiB on average.
 	WideSizePercent int
+	// MaxActiveTasks bounds the tasks that have started and do not sleep.
+	MaxActiveTasks int
 
 	recorder *Recorder
 	seed     uint64
 	tenants  []*tenantState
 	// poolValueIDs identify the values that many keys share, for the race between deduplication and collection.
-	poolValueIDs [valuePoolSize]atomic.Uint64
-	lastValueID  atomic.Uint64
+	poolValueIDs    [valuePoolSize]atomic.Uint64
+	lastValueID     atomic.Uint64
+	running         sync.WaitGroup
+	activeTaskCount atomic.Int64
 }
 
 type tenantState struct {
@@ -68,7 +73,7 @@ type hotKey struct {
 
 // NewWorkload returns a workload whose tasks and values are determined by seed.
 func NewWorkload(recorder *Recorder, seed uint64) *Workload {
-	workload := &Workload{recorder: recorder, seed: seed}
+	workload := &Workload{MaxActiveTasks: defaultMaxActiveTasks, recorder: recorder, seed: seed}
 	for _, name := range recorder.GetTenants() {
 		workload.tenants = append(workload.tenants, &tenantState{name: name})
 	}
@@ -79,25 +84,57 @@ func NewWorkload(recorder *Recorder, seed uint64) *Workload {
 }
 
 // Run starts tasksPerSecond tasks until ctx ends, and returns when the last request has completed.
-// Tasks start on schedule whether or not earlier ones are blocked by a fault, up to a bound.
-func (w *Workload) Run(ctx context.Context, tasksPerSecond int) {
-	var running sync.WaitGroup
-	defer running.Wait()
-	var taskCount atomic.Int32
+// Tasks start on schedule whether or not earlier ones are blocked by a fault, and are dropped beyond MaxActiveTasks.
+func (w *Workload) Run(ctx context.Context, tasksPerSecond int) (startedCount, droppedCount int) {
+	defer w.running.Wait()
 	limiter := rate.NewLimiter(rate.Limit(tasksPerSecond), 1+tasksPerSecond/20)
-	for taskID := uint64(0); limiter.Wait(ctx) == nil; taskID++ {
-		if taskCount.Load() >= maxConcurrentTasks {
-			continue
+	for limiter.Wait(ctx) == nil {
+		if w.tryStartTask(ctx, startedCount+droppedCount) {
+			startedCount++
+		} else {
+			droppedCount++
 		}
-		taskCount.Add(1)
-		running.Go(func() {
-			defer taskCount.Add(-1)
-			random := rand.New(rand.NewPCG(w.seed, taskID))
-			// The smaller of two draws: the first tenant is the busiest, and none is idle.
-			tenant := w.tenants[min(random.IntN(len(w.tenants)), random.IntN(2*len(w.tenants)))]
-			(&task{workload: w, recorder: w.recorder, tenant: tenant, random: random}).runTask(ctx)
-		})
 	}
+	return startedCount, droppedCount
+}
+
+// MeasureSaturation keeps MaxActiveTasks active, and returns the rates of tasks and of answered requests after warmUp.
+func (w *Workload) MeasureSaturation(ctx context.Context, warmUp, duration time.Duration) (tasksPerSecond, requestsPerSecond int) {
+	start := w.recorder.GetTime() + warmUp
+	ctx, cancel := context.WithTimeout(ctx, warmUp+duration)
+	defer cancel()
+	var taskCount, requestCount float64
+	for taskID := 0; ctx.Err() == nil; {
+		if !w.tryStartTask(ctx, taskID) {
+			time.Sleep(time.Millisecond)
+		} else if taskID++; w.recorder.GetTime() >= start {
+			taskCount++
+		}
+	}
+	w.running.Wait()
+	for _, operation := range w.recorder.GetHistory().Operations {
+		for _, attempt := range operation.Attempts {
+			if attempt.Outcome.isDefinite() && attempt.Return >= start && attempt.Return < start+duration {
+				requestCount++
+			}
+		}
+	}
+	return int(taskCount / duration.Seconds()), int(requestCount / duration.Seconds())
+}
+
+func (w *Workload) tryStartTask(ctx context.Context, taskID int) bool {
+	if w.activeTaskCount.Load() >= int64(w.MaxActiveTasks) {
+		return false
+	}
+	w.activeTaskCount.Add(1)
+	w.running.Go(func() {
+		defer w.activeTaskCount.Add(-1)
+		random := rand.New(rand.NewPCG(w.seed, uint64(taskID)))
+		// The smaller of two draws: the first tenant is the busiest, and none is idle.
+		tenant := w.tenants[min(random.IntN(len(w.tenants)), random.IntN(2*len(w.tenants)))]
+		(&task{workload: w, recorder: w.recorder, tenant: tenant, random: random}).runTask(ctx)
+	})
+	return true
 }
 
 // MakeValue returns size pseudorandom bytes determined by seed and valueID.
