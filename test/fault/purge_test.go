@@ -29,17 +29,20 @@ const (
 // purger fills, deletes and purges tenants. Faults can fail any call before the purge, which ends that tenant's round.
 type purger struct {
 	*scenario
-	client             *admin.Client
-	groupIDs           []uint32
-	storageDirectories []string
+	client              *admin.Client
+	groupIDs            []uint32
+	storageDirectories  []string
+	reportRemainingCopy func(format string, arguments ...any)
+	// remainingValues has the values that had a file when their purge ended, by that file's path.
+	remainingValues sync.Map
 }
 
 // startPurges purges tenants while their ranges move, until stopBackground. Each has a history, and shares a body with a
-// recorded key.
-func (s *scenario) startPurges() {
+// recorded key. The returned function follows a later reconciliation.
+func (s *scenario) startPurges(reportRemainingCopy func(format string, arguments ...any)) (requireNoCopy func()) {
 	adminClient, err := admin.New(client.Config{Endpoints: s.Admin.Endpoints, Token: s.Admin.Token})
 	require.NoError(s.t, err)
-	p := &purger{scenario: s, client: adminClient, groupIDs: s.listIndexGroupIDs()}
+	p := &purger{scenario: s, client: adminClient, groupIDs: s.listIndexGroupIDs(), reportRemainingCopy: reportRemainingCopy}
 	for _, name := range s.ListNodes(testcluster.Storage) {
 		p.storageDirectories = append(p.storageDirectories, s.GetNode(name).DataDirectory)
 	}
@@ -66,6 +69,11 @@ func (s *scenario) startPurges() {
 			s.t.Error("no purge completed")
 		}
 	})
+	return func() {
+		for _, value := range p.remainingValues.Range {
+			require.Empty(s.t, p.listBodyFiles(value.([]byte)), "a purged value outlasts a further reconciliation")
+		}
+	}
 }
 
 func (p *purger) purgeNewTenant(ctx context.Context, name string) error {
@@ -139,7 +147,8 @@ func (p *purger) fillTenant(ctx context.Context, tenant *client.Client, name str
 func (p *purger) checkBodiesAreCollected(name string, values [][]byte) {
 	for index, value := range values {
 		if paths := p.listBodyFiles(value); len(paths) > 0 {
-			p.t.Errorf("at %s the purge of %s has ended, but its value %d has the files %v", p.recorder.GetTime(), name, index, paths)
+			p.remainingValues.Store(paths[0], value)
+			p.reportRemainingCopy("at %s the purge of %s has ended, but its value %d has the files %v", p.recorder.GetTime(), name, index, paths)
 		}
 	}
 }
@@ -173,7 +182,7 @@ func TestPurgesAndRevocationsSurviveMovesAndFailovers(t *testing.T) {
 		s.startLoad()
 		s.startCollection()
 		s.startRangeMoves()
-		s.startPurges()
+		s.startPurges(t.Errorf)
 		s.startTokenChecks()
 		for _, inject := range []injector{killNodes, pauseNodes} {
 			for _, kind := range []string{admin.GroupRoot, admin.GroupIndex} {

@@ -54,7 +54,7 @@ const (
 type Options struct {
 	// ClockTolerance is how far from its due time a value may expire.
 	ClockTolerance time.Duration
-	// HasSharedClock states that all nodes read one correct clock. An expiry may then be early only by MaxRoundingError.
+	// HasSharedClock states that all nodes read one correct clock. An expiry may then be early only by maxRoundingError.
 	HasSharedClock bool
 	// MaxExpiryDelay is how late a value may expire. 0 stands for ClockTolerance plus 1 s.
 	MaxExpiryDelay time.Duration
@@ -80,13 +80,13 @@ func GetDefaultOptions() Options {
 const (
 	maxExamples   = 3
 	maxReplyDelay = 10 * time.Second
-	// MaxRoundingError covers the truncation of clock samples and timestamps to milliseconds.
-	MaxRoundingError = 10 * time.Millisecond
+	// maxRoundingError covers the truncation of clock samples and timestamps to milliseconds.
+	maxRoundingError = 10 * time.Millisecond
 )
 
 func (o Options) getEarlyExpiryTolerance() time.Duration {
 	if o.HasSharedClock {
-		return MaxRoundingError
+		return maxRoundingError
 	}
 	return o.ClockTolerance
 }
