@@ -37,6 +37,7 @@ type Store struct {
 	disk            overlappingFS
 	tables          checksummedFS
 	compactions     compactionThrottle
+	tombstones      tombstoneCompactor
 	manifest        atomic.Pointer[syncedManifest]
 	referenceCount  atomic.Int64
 	isDamaged       atomic.Bool   // a read has failed, or a scrub has selected the store for replacement
@@ -59,6 +60,9 @@ func (s *Store) Retain() {
 func (s *Store) Release() {
 	if s.referenceCount.Add(-1) == 0 {
 		s.compactions.isClosing.Store(true)
+		if s.tombstones.stop != nil {
+			s.tombstones.stop()
+		}
 		s.onClose(s.DB.Close())
 	}
 }
@@ -118,6 +122,7 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 	store.compactions.install(options, h.options.Throttle)
 	options.EnsureDefaults()
 	monitor.sizes.install(options)
+	store.tombstones.install(options)
 	store.options = options
 	var err error
 	if !isNew {
@@ -139,6 +144,7 @@ func (h *Host) openStore(groupID uint32, storeID uint64, isNew bool) (*Store, er
 		return nil, fmt.Errorf("open store=%s: %w", path, err)
 	}
 	monitor.sizes.addExistingTables(store.DB)
+	store.tombstones.start(store.DB, logger)
 	return store, nil
 }
 
