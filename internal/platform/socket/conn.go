@@ -5,6 +5,7 @@ import (
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -38,9 +39,11 @@ func (c *Conn) Read(destination []byte) (int, error) {
 
 func hasUnreadInput(descriptor int) bool { return countUnreadBytes(descriptor) > 0 }
 
+// countUnreadBytes returns 0 after a failure. Like callKernel, it does not wake the runtime's monitor thread.
 func countUnreadBytes(descriptor int) int {
-	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ) // 0 after a failure
-	return byteCount
+	var byteCount int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(descriptor), unix.SIOCINQ, uintptr(unsafe.Pointer(&byteCount))) //nolint:gosec // The kernel takes the address.
+	return int(byteCount)
 }
 
 func (c *Conn) Write(data []byte) (int, error) { return c.output.writeAll(data, c.raw.Write) }
