@@ -50,7 +50,11 @@ A higher threshold of density was rejected on paper: a hot key's flush consists 
 | with those compactions | 63 | 123 | 490, 46 | 39 | 9 |
 | without (kept) | 56 | 77 | 494, 429 | 189 | 7 |
 
-So an idle group keeps the space of deleted keys until later writes fill level 0. Compacting once the key count has fallen far below the number of records would free it; that was not built.
+So an idle group keeps the space of deleted keys until later writes fill level 0. A store of up to 1 GiB is now compacted whole after a flush that leaves a third of its records as tombstones, so each tombstone pays for three records.
+In one later pair on a very busy machine, the deletion then cost 80 CPU-seconds against 75, left 40 MiB against 426, and the first list took 14 ms against 133.
+
+Overwrites mixed with new keys stay below that third. A larger store is left to Pebble, and keeps up to 12 sublevels of tombstones: one compaction of it would delay a shutdown for minutes and double its disk space,
+and one in steps forces a flush and a rewrite of the base level for each step.
 
 ## bb661504 against 33871786
 

@@ -20,3 +20,5 @@ Both variants ran at once on a busy machine, three times. CPU µs per lookup:
 | 16 | 23.4, 25.0, 26.5 | 18.7, 20.7, 21.2 |
 
 The overwrites cost the same, 19.6 and 19.9 µs in one run, although a flush writes one or two more files. Reading the data block is now a third of a lookup, and opening and closing the tables' iterators another third.
+
+The reproductions and the salvage test that damaged "the newest table" now select the table by its content. One of them had kept passing while it damaged only references.
