@@ -21,4 +21,6 @@ Both variants ran at once on a busy machine, three times. CPU µs per lookup:
 
 The overwrites cost the same, 19.6 and 19.9 µs in one run, although a flush writes one or two more files. Reading the data block is now a third of a lookup, and opening and closing the tables' iterators another third.
 
-The reproductions and the salvage test that damaged "the newest table" now select the table by its content. One of them had kept passing while it damaged only references.
+On `writes` with 150,000 keys, which fit the head cache, nothing changed: the control nodes took 131, 120, 121 and 112 µs per operation before, and 127, 122, 122 and 111 after, in four paired runs at 7,000/s.
+
+The reproductions and the salvage test that damaged "the newest table" now select their tables by content or by flush. One expected failure had stopped occurring, because its script no longer destroyed the heads.
