@@ -1614,6 +1614,9 @@ components:
         tenant_retention: {$ref: "#/components/schemas/Duration"}
         repair_bytes_per_second: {type: integer, format: int64, description: "For each storage node and direction; 0 selects the default."}
         is_collection_paused: {type: boolean}
+        erasure_period:
+          allOf: [{$ref: "#/components/schemas/Duration"}]
+          description: Running nodes rewrite the files that hold deleted data within this time. At least 30s, from feature level 3 on. 0s disables that, and a response then omits the field.
     CreateTenantRequest:
       type: object
       description: The settings have the meaning of those of UpdateTenantRequest, and hold from the tenant's first request.

@@ -134,6 +134,8 @@ Each file records one design decision: the problem, every option with its number
 - [load-control](load-control.md): windows, the backlog, retries, and slow or stalled groups
 - [cheap-overload](cheap-overload.md): cheaper waiting, TLS clients, and limits on streams
 - [requested-purge](requested-purge.md): purging one tenant before its retention ends
+- [erasure](erasure.md): removing deleted data from the disks within a period
+- [hot-keys](hot-keys.md): refusals and hot keys in the status, and the latency of slow uploads
 - [cluster-rate-limit](cluster-rate-limit.md): a rate limit for all gateways together
 - [put-overload](put-overload.md): puts that exceed the storage nodes' bandwidth
 - [congested-leaders](congested-leaders.md): fewer rounds for a congested leader

@@ -178,11 +178,14 @@ type Settings struct {
 	// RepairBytesPerSecond applies to each storage node and direction; 0 selects the default.
 	RepairBytesPerSecond uint64 `json:"repair_bytes_per_second"`
 	IsCollectionPaused   bool   `json:"is_collection_paused"`
+	// ErasurePeriod is the time within which running nodes rewrite the files that hold deleted data; 0 disables that.
+	ErasurePeriod Duration `json:"erasure_period,omitempty"`
 }
 
 // Limits of the durations in an UpdateSettingsRequest. Longer ones could overflow when the scheduler multiplies them.
 const (
 	MinReconcileInterval = time.Second
+	MinErasurePeriod     = 30 * time.Second
 	MaxSettingDuration   = 10 * 365 * 24 * time.Hour
 )
 
@@ -193,6 +196,7 @@ type UpdateSettingsRequest struct {
 	TenantRetention      *Duration `json:"tenant_retention,omitempty"`
 	RepairBytesPerSecond *uint64   `json:"repair_bytes_per_second,omitempty"`
 	IsCollectionPaused   *bool     `json:"is_collection_paused,omitempty"`
+	ErasurePeriod        *Duration `json:"erasure_period,omitempty"`
 }
 
 // CreateTenantRequest is the body of POST /tenants. Its settings have the meaning of those of Tenant.

@@ -125,7 +125,7 @@ func newSetMaintenanceCommand(name, summary string, isEnabled bool) *cobra.Comma
 }
 
 func newSettingsCommand() *cobra.Command {
-	var repairDelay, reconcileInterval, tenantRetention time.Duration
+	var repairDelay, reconcileInterval, tenantRetention, erasurePeriod time.Duration
 	var repairRate byteSize
 	var isCollectionPaused bool
 	command := newRecoveryCommand("settings", "Show the cluster's settings, or change those given as flags", cobra.NoArgs, func(call *adminCall) error {
@@ -135,6 +135,7 @@ func newSettingsCommand() *cobra.Command {
 			TenantRetention:      selectIfChanged(call.command, "tenant-retention", admin.Duration(tenantRetention)),
 			RepairBytesPerSecond: selectIfChanged(call.command, "repair-rate", uint64(repairRate)),
 			IsCollectionPaused:   selectIfChanged(call.command, "pause-collection", isCollectionPaused),
+			ErasurePeriod:        selectIfChanged(call.command, "erasure-period", admin.Duration(erasurePeriod)),
 		}
 		if request == (admin.UpdateSettingsRequest{}) {
 			return show(call, display.AddSettings)(call.client.GetSettings(call.ctx))
@@ -145,6 +146,7 @@ func newSettingsCommand() *cobra.Command {
 	flags.DurationVar(&repairDelay, "repair-delay", 0, repairDelayUsage)
 	flags.DurationVar(&reconcileInterval, "reconcile-interval", 0, reconcileIntervalUsage)
 	flags.DurationVar(&tenantRetention, "tenant-retention", 0, "how long a deleted tenant can be restored")
+	flags.Var((*period)(&erasurePeriod), "erasure-period", "rewrite the files that hold deleted data within this time, such as 7d; 0 disables that")
 	flags.Var(&repairRate, "repair-rate", "bytes per second for each storage node and direction, such as 50MiB; 0 selects the default")
 	flags.BoolVar(&isCollectionPaused, "pause-collection", false, "delete no unreferenced bodies; =false resumes")
 	return command

@@ -204,6 +204,7 @@ func (n *controlNode) serve(ctx context.Context, server *rpc.Server) error {
 	tasks.Go(func() { n.Maps.Follow(ctx, n.raiseFormatVersion) })
 	tasks.Go(func() { n.announceGenerations(ctx) })
 	tasks.Go(func() { n.commitRequestReports(ctx) })
+	tasks.Go(func() { n.RepeatErasure(ctx, n.host.Erase) })
 	tasks.Go(func() { n.logBlockedRejoins(ctx) })
 	tasks.Go(func() { n.replicas.surveyConflicts(ctx) })
 	select {

@@ -38,6 +38,7 @@ func (p *process) listBackgroundTasks() []func(context.Context) {
 		p.followMap,
 		p.checkFiles,
 		p.probeWrites,
+		func(ctx context.Context) { p.RepeatErasure(ctx, p.eraseSegments) },
 		func(ctx context.Context) { p.readWatchdog.probeReads(ctx, p.store) },
 		p.restoreSignal.NewWorker(func(ctx context.Context) { reconciler.RunRestores(ctx) }),
 		p.dropSignal.NewWorker(reconciler.RunDrops),
@@ -119,15 +120,22 @@ func (p *process) scheduleMaintenance(schedule *maintenanceSchedule, stats *segm
 	p.scrubSignal.Notify()
 }
 
-func (p *process) compactSegments(ctx context.Context) {
+func (p *process) newCompactionThrottle(ctx context.Context) func(byteCount, bodyCount int) error {
 	limiter := budget.Limiter{Budget: p.budget, Clock: pace.SystemRuntime{}, GetBytesPerSecond: func() float64 { return compactionBytesPerSecond }}
-	err := p.store.Compact(func(byteCount, bodyCount int) error {
+	return func(byteCount, bodyCount int) error {
 		if stats := p.stats.Load(); float64(stats.FreeBytes) < urgentFreeFraction*float64(stats.DiskBytes+stats.FreeBytes) {
 			return limiter.Wait(ctx, budget.Urgent, byteCount)
 		}
 		return limiter.Wait(ctx, budget.Normal, byteCount+bodyCount*relocationCostBytes)
-	})
-	if err != nil && ctx.Err() == nil {
+	}
+}
+
+func (p *process) eraseSegments(ctx context.Context) error {
+	return p.store.Erase(p.newCompactionThrottle(ctx))
+}
+
+func (p *process) compactSegments(ctx context.Context) {
+	if err := p.store.Compact(p.newCompactionThrottle(ctx)); err != nil && ctx.Err() == nil {
 		p.Logger.Warn("compaction failed", "error", err)
 		pace.Sleep(ctx, compactionRetryDelay)
 	}

@@ -209,10 +209,14 @@ func restoreSettings(ctx context.Context, cluster Cluster, saved *admin.Settings
 	limitDuration := func(duration admin.Duration, minimum time.Duration) *admin.Duration { // `certkv init` has wider limits.
 		return new(admin.Duration(min(max(time.Duration(duration), minimum), admin.MaxSettingDuration)))
 	}
-	_, err := cluster.Admin.UpdateSettings(ctx, admin.UpdateSettingsRequest{
+	request := admin.UpdateSettingsRequest{
 		RepairDelay: limitDuration(saved.RepairDelay, 0), ReconcileInterval: limitDuration(saved.ReconcileInterval, admin.MinReconcileInterval),
 		TenantRetention: limitDuration(saved.TenantRetention, 0), RepairBytesPerSecond: &saved.RepairBytesPerSecond,
-	})
+	}
+	if saved.ErasurePeriod > 0 { // A backup without one must not end the erasure in this cluster.
+		request.ErasurePeriod = &saved.ErasurePeriod
+	}
+	_, err := cluster.Admin.UpdateSettings(ctx, request)
 	return err
 }
 

@@ -20,10 +20,12 @@ func TestRestoreLimitsSettingsToWhatTheClusterAccepts(t *testing.T) {
 		_ = json.NewEncoder(writer).Encode(admin.Settings{})
 	})
 	saved := admin.Settings{ReconcileInterval: admin.Duration(time.Millisecond), RepairDelay: admin.Duration(2 * admin.MaxSettingDuration), TenantRetention: admin.Duration(time.Hour)}
+	saved.ErasurePeriod = admin.Duration(time.Minute)
 	require.NoError(t, restoreSettings(t.Context(), f.cluster, &saved))
 	f.gateway.edit(func() {
 		require.EqualValues(t, admin.MinReconcileInterval, *received.ReconcileInterval)
 		require.EqualValues(t, admin.MaxSettingDuration, *received.RepairDelay)
 		require.EqualValues(t, time.Hour, *received.TenantRetention)
+		require.EqualValues(t, time.Minute, *received.ErasurePeriod)
 	})
 }

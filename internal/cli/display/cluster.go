@@ -209,6 +209,7 @@ func AddSettings(table *Table, settings *admin.Settings) {
 	table.AddRow("repair-rate", repairRate)
 	table.AddRow("reconcile-interval", settings.ReconcileInterval)
 	table.AddRow("tenant-retention", settings.TenantRetention)
+	table.AddRow("erasure-period", settings.ErasurePeriod)
 	table.AddRow("pause-collection", settings.IsCollectionPaused)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	api "github.com/corvane/certkv/client/admin"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 	"github.com/corvane/certkv/internal/control/root"
 )
@@ -16,7 +17,7 @@ func describeSettings(settings *wire.Settings) api.Settings {
 	}
 	return api.Settings{
 		RepairDelay: convert(settings.RepairDelayMs), ReconcileInterval: convert(settings.ReconcileIntervalMs), TenantRetention: convert(settings.TenantRetentionMs),
-		RepairBytesPerSecond: settings.RepairBytesPerSecond, IsCollectionPaused: settings.IsCollectionPaused,
+		RepairBytesPerSecond: settings.RepairBytesPerSecond, IsCollectionPaused: settings.IsCollectionPaused, ErasurePeriod: convert(settings.ErasurePeriodMs),
 	}
 }
 
@@ -41,6 +42,16 @@ func updateSettings(c *call) (int, any, error) {
 		ReconcileIntervalMs:  convert("reconcile_interval", request.ReconcileInterval, api.MinReconcileInterval),
 		TenantRetentionMs:    convert("tenant_retention", request.TenantRetention, 0),
 		RepairBytesPerSecond: request.RepairBytesPerSecond, IsCollectionPaused: request.IsCollectionPaused,
+	}
+	switch hasErasure := c.state.Map.HasFeatureLevel(release.FeatureLevel3); {
+	case request.ErasurePeriod == nil || *request.ErasurePeriod == 0 && !hasErasure:
+	case *request.ErasurePeriod == 0:
+		update.ErasurePeriodMs = new(uint64(0))
+	case hasErasure:
+		update.ErasurePeriodMs = convert("erasure_period", request.ErasurePeriod, api.MinErasurePeriod)
+	default:
+		err = cmp.Or(err, root.Refuse(root.ReasonConflict, "feature level is %d, and erasure_period needs level %d; finish the upgrade first",
+			c.state.Map.Settings.GetFeatureLevel(), release.FeatureLevel3))
 	}
 	if err == nil {
 		err = c.propose(&root.Command{Kind: &root.Command_UpdateSettings{UpdateSettings: update}})

@@ -116,9 +116,8 @@ func (h *Host) writeBatch() (isRetry bool, err error) {
 	h.logSequence = w.wal.LastSequence()
 	now := h.options.Runtime.Now()
 	h.slowness.RecordSync(now.Sub(w.writing.queuedAt), now)
-	if w.wal.FileCount() > maxLogFiles && !h.isTruncating {
-		h.isTruncating = true
-		h.checkpointTask.Schedule(0)
+	if w.wal.FileCount() > maxLogFiles {
+		h.startTruncation()
 	}
 	for _, complete := range w.writing.completions {
 		complete()
@@ -171,6 +170,14 @@ func recycleBuffer(buffer []byte) []byte {
 		return nil
 	}
 	return buffer[:0]
+}
+
+// startTruncation runs under Host.mutex.
+func (h *Host) startTruncation() {
+	if !h.isTruncating {
+		h.isTruncating = true
+		h.checkpointTask.Schedule(0)
+	}
 }
 
 // runCheckpointTask makes the old log files obsolete: it flushes every store, and writes the little

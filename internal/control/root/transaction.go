@@ -278,6 +278,7 @@ func (t *transaction) updateSettings(command *UpdateSettings) {
 	assignIfSet(&settings.RepairBytesPerSecond, command.RepairBytesPerSecond)
 	assignIfSet(&settings.IsCollectionPaused, command.IsCollectionPaused)
 	assignIfSet(&settings.TenantRetentionMs, command.TenantRetentionMs)
+	assignIfSet(&settings.ErasurePeriodMs, command.ErasurePeriodMs)
 	t.editMap().Settings = settings
 }
 

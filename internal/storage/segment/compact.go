@@ -83,8 +83,16 @@ func planCompaction(candidates []candidate, stats Stats, spareBytes, segmentByte
 func (s *Store) Compact(throttle func(byteCount, bodyCount int) error) error {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
-	defer s.allocateReserve()
 	_, plan := s.getStatsAndPlan()
+	if err := s.executePlan(plan, throttle); !errors.Is(err, errSegmentInUse) {
+		return err
+	}
+	return nil
+}
+
+// executePlan requires compactionMutex.
+func (s *Store) executePlan(plan []candidate, throttle func(byteCount, bodyCount int) error) error {
+	defer s.allocateReserve()
 	if err := s.runWrite(func() error { return errors.Join(s.removeReplacedFiles(), s.sealIfPlanned(plan)) }); err != nil {
 		return err
 	}
@@ -102,12 +110,10 @@ func (s *Store) Compact(throttle func(byteCount, bodyCount int) error) error {
 				continue
 			}
 			switch err := s.compactSegment(planned.fileID, selectFileEntries(entries, planned.fileID), throttle); {
-			case errors.Is(err, errSegmentInUse):
-				return nil // Reads of the next segments would probably fail too.
 			case errors.Is(err, ErrFull):
 				// This segment has a bad sector, or another program has taken the space of its garbage. The next ones give up theirs.
 				fullErr = fmt.Errorf("compact %s: %w", formatSegmentName(planned.fileID), err)
-			case err != nil:
+			case err != nil: // After errSegmentInUse, reads of the next segments would probably fail too.
 				return fmt.Errorf("compact %s: %w", formatSegmentName(planned.fileID), err)
 			}
 		}

@@ -166,7 +166,8 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry, isRetry bool) ([]ent
 		s.oldFooters.unverifiedIDs[fileID] = true
 	}
 	var retainedRanges []byteRange
-	if err != nil && !errors.Is(err, ErrWrongDirectory) {
+	isScanned := err != nil && !errors.Is(err, ErrWrongDirectory)
+	if isScanned {
 		entries, retainedRanges, err = s.recoverSegment(loaded)
 	}
 	if err != nil {
@@ -187,6 +188,7 @@ func (s *Store) loadSegment(fileID uint32, scratch []entry, isRetry bool) ([]ent
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.segments[fileID].inode, s.segments[fileID].punchedLiveCount = getInode(info), 0
+	s.segments[fileID].hasDeadRecord = s.segments[fileID].hasDeadRecord || isScanned // It may end in a torn write.
 	s.setPartialUsageLocked(fileID, makePartialUsage(scanned, retainedRanges, info))
 	return entries, err
 }

@@ -28,6 +28,7 @@ type segmentUsage struct {
 	inode            inode
 	sealed           bool // a sealed segment never gains a live copy, unless it is partial
 	damaged          bool // it holds a corrupt copy, which a restart would index again, or its file has changed
+	hasDeadRecord    bool // a record is not in the index, or is incomplete
 	partialUsage
 }
 
@@ -134,6 +135,9 @@ func (s *Store) publishCopies(entries []entry, isCurrent func(entryIndex int) bo
 			s.index.prefetchChains(len(rest), func(idIndex int) *body.StorageID { return &rest[idIndex].id })
 		}
 		if isCurrent != nil && !isCurrent(entryIndex) {
+			if !stored.isLarge() {
+				s.segments[stored.fileID].hasDeadRecord = true
+			}
 			continue
 		}
 		var previous location
@@ -163,6 +167,7 @@ func (s *Store) accountCopyLocked(stored location, sign int64) {
 		return
 	}
 	usage := s.segments[stored.fileID]
+	usage.hasDeadRecord = usage.hasDeadRecord || sign < 0
 	usage.liveCount += sign
 	usage.liveBytes += sign * int64(stored.size)
 }

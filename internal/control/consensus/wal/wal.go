@@ -45,6 +45,8 @@ type Log struct {
 	spares    []uint64
 	// unsyncedSpares may return under their old names after a crash, so they must not be written yet.
 	unsyncedSpares []uint64
+	// Files below minRecycledSequence are deleted, because a recycled file keeps its old frames until they are overwritten.
+	minRecycledSequence uint64
 
 	file        vfs.File     // nil after Open and after an error: the next append starts a new file
 	fileInfo    vfs.FileInfo // of the last file that this Log started
@@ -246,7 +248,7 @@ func (l *Log) FileCount() int { return len(l.sequences) }
 // TruncateBefore recycles or deletes the files numbered below sequence, except the last file.
 func (l *Log) TruncateBefore(sequence uint64) error {
 	for len(l.sequences) > 1 && l.sequences[0] < sequence {
-		oldest, isRecycled := l.sequences[0], len(l.spares)+len(l.unsyncedSpares) < maxSpareFiles
+		oldest, isRecycled := l.sequences[0], l.sequences[0] >= l.minRecycledSequence && len(l.spares)+len(l.unsyncedSpares) < maxSpareFiles
 		var err error
 		if isRecycled {
 			err = l.options.FS.Rename(l.getPath(logNameFormat, oldest), l.getPath(spareNameFormat, oldest))
@@ -268,6 +270,25 @@ func (l *Log) TruncateBefore(sequence uint64) error {
 		l.spares, l.unsyncedSpares = append(l.spares, l.unsyncedSpares...), nil
 	}
 	return nil
+}
+
+// StartErasure deletes the spares, and makes the next append start a file that has never been used. Once IsErased, no
+// file has a frame from before this call.
+func (l *Log) StartErasure() error {
+	l.minRecycledSequence = l.LastSequence() + 1
+	for _, spares := range []*[]uint64{&l.spares, &l.unsyncedSpares} {
+		for ; len(*spares) > 0; *spares = (*spares)[1:] {
+			if err := l.options.FS.Remove(l.getPath(spareNameFormat, (*spares)[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return l.Close()
+}
+
+// IsErased reports whether TruncateBefore has deleted all files that precede the last StartErasure.
+func (l *Log) IsErased() bool {
+	return len(l.sequences) == 0 || l.sequences[0] >= l.minRecycledSequence
 }
 
 // Close closes the last file.

@@ -202,3 +202,30 @@ func TestErrorsLeakNoSpareFiles(t *testing.T) {
 	require.Greater(t, log.LastSequence(), uint64(100))
 	require.LessOrEqual(t, len(parseNames(names, spareNameFormat)), maxSpareFiles+1, "the spare with number 0 is not counted")
 }
+
+func TestErasureLeavesNoOldFrameInASpareOrARecycledFile(t *testing.T) {
+	options, _ := writeLog(t)
+	log, _, err := openLog(options)
+	require.NoError(t, err)
+	secret := bytes.Repeat([]byte("secret"), 50)
+	for range 3 {
+		require.NoError(t, log.Append(secret))
+	}
+	require.NoError(t, log.TruncateBefore(log.LastSequence()-1))
+	require.NoError(t, log.StartErasure())
+	require.NoError(t, log.Append([]byte("checkpoint")))
+	require.False(t, log.IsErased())
+	require.NoError(t, log.TruncateBefore(log.LastSequence()))
+	require.True(t, log.IsErased())
+	require.NoError(t, log.Close())
+
+	names, err := options.FS.List("/")
+	require.NoError(t, err)
+	for _, name := range names {
+		content, _ := ReadDamagedFile(options.FS, "/"+name)
+		require.NotContains(t, string(content), "secret", name)
+	}
+	_, payloads, err := openLog(options)
+	require.NoError(t, err)
+	require.Equal(t, []string{"checkpoint"}, payloads)
+}
