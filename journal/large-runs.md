@@ -85,6 +85,23 @@ Control machines get 6 cores and 24 GiB, which is nearer to the planned node. It
 | Each response says whether its sender leads | Every storage node would first need one of the leader's slow scans. |
 | **The heartbeat response names the leaders** | All members have the same list within a second, and a wrong one costs only time. |
 
+05c8ce7d ran for 30 minutes, which cost 98 core-hours. **Requests were now served throughout, but the repair did not finish.** No answer was wrong, the history kept every promise, and none of 1,100,544 calls failed.
+The probe had a p50 of 9 to 13 ms and a p99 of 36 to 62. Get p99 was 41 to 97 ms before the repair and 61 to 195 during it (samples of every 20th second), and no sampled second of the repair had a refusal.
+The two voters were replaced in 200 and 246 s. But 10 minutes into the repair, 1,195 of 1,238 placement groups were still degraded, and it was hardly faster once the load had ended.
+
+The scans were no longer the limit: followers used a fifth of a core. Goroutine dumps of all 100 storage nodes showed 223 of their 300 passes sleeping after "busy" from a peer's `MatchFingerprints`.
+Two machines had lost 18 and 28% of their CPU time to the host, and every node soon had all of its passes waiting for one of their 10 nodes.
+
+- **First guess: their budget.** With under a quarter of the cores idle, comparisons keep 1/8 of a quarter of a core. The floor now doubles every 20 s while a repair is pending. But the wait outlasted the load, at a share of 1, so that was not the main cause.
+- **The retries sustained the overload.** Each repeated a request of 2 MB, every 1.6 to 3.2 s. By calculation, 223 waiting passes sent 185 MB/s to those two machines, whose tunnels then took their cores.
+  Their nodes even became suspect and dead in turn, which added placement groups to the repair. After a refusal a caller now sends only probes, and a node accepts one probe at a time.
+
+A queue on the busy node would need no probes, but holds 2 MB per waiting caller, and its wait counts against the call's timeout. It was not built.
+
+## The fourth run
+
+The same question, with those two changes, the [gate's comparison](snapshot-files.md) and the heads' own tables. Control machines have 5 cores.
+
 ## 10 billion keys on 1,000 storage nodes
 
 All of this is calculated from the figures above, for 75 index groups on 150 control nodes.

@@ -87,7 +87,9 @@ type testNode struct {
 	fetchCount     int
 	matchedBytes   int // of its answers to MatchFingerprints
 	busyMatchCount int // the number of MatchFingerprints calls to refuse
-	onFetch        func(attachment []byte)
+	// refusedMatchSizes has the bytes of fingerprints in each of those calls.
+	refusedMatchSizes []int
+	onFetch           func(attachment []byte)
 
 	damagedRootNodeID uint32 // its root replica has the node's map, whatever that is
 }
@@ -229,6 +231,7 @@ func (c *testCluster) MatchFingerprints(_ context.Context, nodeID uint32, reques
 	}
 	if source.busyMatchCount > 0 {
 		source.busyMatchCount--
+		source.refusedMatchSizes = append(source.refusedMatchSizes, len(request.Fingerprints))
 		return nil, rpc.Errorf(rpc.CodeBusy, "busy")
 	}
 	response, err := source.Reconciler.MatchFingerprints(request)

@@ -86,7 +86,7 @@ func TestMembersWithEqualFingerprintsExchangeOnlyADigest(t *testing.T) {
 	require.Zero(t, c.nodes[2].matchedBytes+c.nodes[3].matchedBytes)
 }
 
-func TestNodeMatchesOneLargeRequestAtATimeAndPassesWaitForIt(t *testing.T) {
+func TestNodeMatchesOneLargeRequestAtATimeAndPassesWithFingerprintsWaitForIt(t *testing.T) {
 	c, value := newTestCluster(t, 3), newBody(1, 10)
 	c.putKey("a", value, 2)
 	c.fence()
@@ -101,6 +101,7 @@ func TestNodeMatchesOneLargeRequestAtATimeAndPassesWaitForIt(t *testing.T) {
 	source.busyMatchCount = 8
 	require.True(t, isDone(c.nodes[1].reconcileOne()))
 	require.True(t, c.nodes[1].store.Has(value.StorageID))
+	require.Equal(t, []int{body.FingerprintSize, 0, 0, 0, 0, 0, 0, 0}, source.refusedMatchSizes, "only probes follow a refusal")
 }
 
 func TestUnsortedFingerprintsAreInvalid(t *testing.T) {

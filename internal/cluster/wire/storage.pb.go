@@ -790,7 +790,9 @@ type MatchFingerprintsRequest struct {
 	// Concatenated, in order.
 	Fingerprints []byte `protobuf:"bytes,3,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// The body.SetDigest, under the first key, of the matches that the caller knows.
-	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// If not 0, the request only asks whether the node would now serve one with this many fingerprints.
+	ProbedCount   uint32 `protobuf:"varint,5,opt,name=probed_count,json=probedCount,proto3" json:"probed_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *MatchFingerprintsRequest) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *MatchFingerprintsRequest) GetProbedCount() uint32 {
+	if x != nil {
+		return x.ProbedCount
+	}
+	return 0
 }
 
 type MatchFingerprintsResponse struct {
@@ -954,12 +963,13 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"\vdownload_id\x18\x02 \x01(\x06R\n" +
 	"downloadId\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
-	"durationMs\"\x99\x01\n" +
+	"durationMs\"\xbc\x01\n" +
 	"\x18MatchFingerprintsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12)\n" +
 	"\x10fingerprint_keys\x18\x02 \x03(\fR\x0ffingerprintKeys\x12\"\n" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\";\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12!\n" +
+	"\fprobed_count\x18\x05 \x01(\rR\vprobedCount\";\n" +
 	"\x19MatchFingerprintsResponse\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x01(\fR\n" +

@@ -305,6 +305,7 @@ func (m *MatchFingerprintsRequest) CloneVT() *MatchFingerprintsRequest {
 	}
 	r := new(MatchFingerprintsRequest)
 	r.Prefix = m.Prefix
+	r.ProbedCount = m.ProbedCount
 	if rhs := m.FingerprintKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -709,6 +710,9 @@ func (this *MatchFingerprintsRequest) EqualVT(that *MatchFingerprintsRequest) bo
 		return false
 	}
 	if string(this.Digest) != string(that.Digest) {
+		return false
+	}
+	if this.ProbedCount != that.ProbedCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1415,6 +1419,11 @@ func (m *MatchFingerprintsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProbedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbedCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
 		copy(dAtA[i:], m.Digest)
@@ -1739,6 +1748,9 @@ func (m *MatchFingerprintsRequest) SizeVT() (n int) {
 	l = len(m.Digest)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProbedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3466,6 +3478,25 @@ func (m *MatchFingerprintsRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 				m.Digest = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbedCount", wireType)
+			}
+			m.ProbedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5258,6 +5289,25 @@ func (m *MatchFingerprintsRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int
 			}
 			m.Digest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbedCount", wireType)
+			}
+			m.ProbedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

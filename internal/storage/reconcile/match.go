@@ -20,9 +20,7 @@ const (
 	// maxMatchedFingerprints bounds a request to 5 MiB, and its response to about 18.
 	maxMatchedFingerprints = 1 << 19
 	maxConcurrentMatches   = 4
-	// The node serves requests for maxServedIDs ids at a time, or one larger request. Each id takes about 100 bytes.
-	maxServedIDs    = 1 << 18
-	minMatchTimeout = 2 * time.Second
+	minMatchTimeout        = 2 * time.Second
 	// The peer hashes each of its bodies, under a throttle that its own passes share.
 	matchTimeoutPerFingerprint = 200 * time.Microsecond
 )
@@ -39,11 +37,14 @@ func (r *Reconciler) MatchFingerprints(request *wire.MatchFingerprintsRequest) (
 		return nil, rpc.Errorf(rpc.CodeInvalid, "fingerprints must have %d bytes each, and their keys %d", body.FingerprintSize, body.FingerprintKeySize)
 	}
 	// The cost is that of the node's own bodies, however few the fingerprints are.
-	idCount := int64(min(max(len(request.Fingerprints)/body.FingerprintSize, int(r.copiesPerGroup.Load())), maxServedIDs))
-	if !r.servedIDs.TryAcquire(idCount) {
-		return nil, rpc.Errorf(rpc.CodeBusy, "matching %d more ids would exceed the limit of %d", idCount, maxServedIDs)
+	idCount := min(max(len(request.Fingerprints)/body.FingerprintSize, int(request.ProbedCount), int(r.copiesPerGroup.Load())), maxServedIDs)
+	if request.ProbedCount > 0 {
+		return &wire.MatchFingerprintsResponse{}, r.matchAdmission.answerProbe(idCount, r.config.Runtime.Now())
 	}
-	defer r.servedIDs.Release(idCount)
+	if err := r.matchAdmission.startMatch(idCount); err != nil {
+		return nil, err
+	}
+	defer r.matchAdmission.finishMatch(idCount)
 	requested := fingerprintSet{values: appendFingerprints(nil, request.Fingerprints)}
 	if !slices.IsSortedFunc(requested.values, body.CompareFingerprints) {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "fingerprints must be in ascending order")
@@ -201,7 +202,15 @@ func (r *Reconciler) fetchMatches(ctx context.Context, nodeID uint32, request *w
 		return nil, false
 	}
 	var response *wire.MatchFingerprintsResponse
+	// A request has megabytes, so its repetitions by all waiting nodes would saturate the link of the node that is already slowest.
+	var probe *wire.MatchFingerprintsRequest
 	err := r.retryWhileBusy(ctx, func() (err error) {
+		if probe != nil {
+			if _, err = r.config.Source.MatchFingerprints(ctx, nodeID, probe, timeout); err != nil {
+				return err
+			}
+		}
+		probe = &wire.MatchFingerprintsRequest{Prefix: request.Prefix, ProbedCount: uint32(len(request.Fingerprints) / body.FingerprintSize)}
 		response, err = r.config.Source.MatchFingerprints(ctx, nodeID, request, timeout)
 		return err
 	})

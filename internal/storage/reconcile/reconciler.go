@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/corvane/certkv/internal/cluster/body"
 	"github.com/corvane/certkv/internal/cluster/clustermap"
 	"github.com/corvane/certkv/internal/cluster/peerhealth"
@@ -78,8 +76,8 @@ type Reconciler struct {
 	// rotationCount is the number of drawRotation calls.
 	rotationCount       atomic.Uint64
 	isPlacementDisputed atomic.Bool
-	// servedIDs bounds the MatchFingerprints calls in progress. copiesPerGroup is that of the last placement group that was matched.
-	servedIDs      *semaphore.Weighted
+	matchAdmission      matchAdmission
+	// copiesPerGroup is that of the last placement group that was matched.
 	copiesPerGroup atomic.Int64
 
 	mutex       sync.Mutex
@@ -97,7 +95,7 @@ type Reconciler struct {
 // New returns a Reconciler without orders. Before it runs, config.Pins must pin every body at the
 // epoch that registered the node's incarnation.
 func New(config Config) *Reconciler {
-	return &Reconciler{config: config, batchLength: 1, servedIDs: semaphore.NewWeighted(maxServedIDs)}
+	return &Reconciler{config: config, batchLength: 1}
 }
 
 // replaceOrders keeps the progress of the orders that are unchanged. The caller holds the mutex.
