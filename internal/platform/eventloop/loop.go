@@ -6,7 +6,6 @@
 package eventloop
 
 import (
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -205,12 +204,21 @@ func (l *Loop) startRunner() {
 func (l *Loop) runTurns() {
 	pollForJobs, taken := l.pollForJobs, new(chunk)
 	for l.runJobs(taken); !taken.isReplaced && l.isPolling.CompareAndSwap(false, true); l.runJobs(taken) {
-		// A thread that blocked in a system call of its own would keep the runtime's monitor thread polling.
-		if err := l.poller.runtimePoller.Read(pollForJobs); err != nil {
-			panic(fmt.Errorf("wait for epoll descriptor %d: %w", l.poller.epoll, err))
-		}
+		l.waitForJobs(pollForJobs)
 		l.finishPolling()
 	}
+}
+
+// waitForJobs calls pollForJobs until that reports true. A paced loop has its next tick within milliseconds.
+func (l *Loop) waitForJobs(pollForJobs func(uintptr) bool) {
+	for l.Pacing.IsPaced() {
+		if pollForJobs(0) {
+			return
+		} else if !l.poller.waiter.waitDirectly(l.maxRunnerCount) {
+			break
+		}
+	}
+	l.poller.waiter.waitInScheduler(pollForJobs)
 }
 
 // finishPolling makes the caller a runner again. No runner of a closed loop polls after it.

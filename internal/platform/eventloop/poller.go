@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -43,12 +41,11 @@ type poller struct {
 	// An event of epoll ends a wait. One of pacedEpoll does so only while isNested is set.
 	epoll, pacedEpoll  int
 	interrupter, timer int
-	file               *os.File // owns epoll
-	runtimePoller      syscall.RawConn
 	hasPacedWatcher    atomic.Bool
 	polledAt           atomic.Int64
 
 	// These belong to the polling runner.
+	waiter     eventWaiter
 	events     []unix.EpollEvent
 	ready      []Watcher // parallel to events
 	timerDueAt time.Time
@@ -73,10 +70,7 @@ func (p *poller) open() error {
 	p.polledAt.Store(GetInstant())
 	// Every write or expiry gives an edge, so the counters are never read.
 	err := cmp.Or(cmp.Or(failures[:]...), setEvents(p.epoll, unix.EPOLL_CTL_ADD, p.interrupter, edgeEvents),
-		setEvents(p.epoll, unix.EPOLL_CTL_ADD, p.timer, edgeEvents), unix.SetNonblock(p.epoll, true))
-	if p.file = os.NewFile(uintptr(p.epoll), "event loop"); err == nil {
-		p.runtimePoller, err = p.file.SyscallConn()
-	}
+		setEvents(p.epoll, unix.EPOLL_CTL_ADD, p.timer, edgeEvents), p.waiter.open(p.epoll))
 	if err != nil {
 		p.close()
 		return fmt.Errorf("create the event loop's descriptors: %w", err)
@@ -91,7 +85,7 @@ func (p *poller) close() {
 		return
 	}
 	p.watchers = nil
-	_, _, _, _ = p.file.Close(), unix.Close(p.pacedEpoll), unix.Close(p.interrupter), unix.Close(p.timer)
+	_, _, _, _, _ = p.waiter.file.Close(), unix.Close(p.epoll), unix.Close(p.pacedEpoll), unix.Close(p.interrupter), unix.Close(p.timer)
 }
 
 //nolint:gosec // The kernel takes the address of increment.
