@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -23,36 +22,45 @@ const previousReleaseCommit = "33871786"
 
 var scrubCountPattern = regexp.MustCompile(`(?m)^\w+_scrubs_total (\d+)$`)
 
+type upgradePlan struct {
+	roles            []credentials.Role
+	movedTenantCount int
+}
+
 func TestUpgradeFromThePreviousReleaseRolls(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	t.Parallel()
-	for name, roles := range map[string][]credentials.Role{
-		"control_first":  {testcluster.Control, testcluster.Storage, testcluster.Gateway},
-		"gateways_first": {testcluster.Gateway, testcluster.Storage, testcluster.Control},
+	controlFirst := []credentials.Role{testcluster.Control, testcluster.Storage, testcluster.Gateway}
+	for name, plan := range map[string]upgradePlan{
+		"control_first":  {controlFirst, tenantCount},
+		"gateways_first": {[]credentials.Role{testcluster.Gateway, testcluster.Storage, testcluster.Control}, tenantCount},
+		// A move expires the cursors of its keys, so only those of unmoved tenants last through the migration.
+		"lasting_cursors": {controlFirst, tenantCount / 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testcluster.RunIsolated(t, func() {
 				currentBinary := testcluster.SelectRelease(t, previousReleaseCommit)
-				runScenario(t, func(s *scenario) { s.upgradeNodes(currentBinary, roles) })
+				runScenario(t, func(s *scenario) { s.upgradeNodes(currentBinary, plan) })
 			})
 		})
 	}
 }
 
-func (s *scenario) upgradeNodes(binary string, roles []credentials.Role) {
+func (s *scenario) upgradeNodes(binary string, plan upgradePlan) {
 	workload := history.NewWorkload(s.recorder, *seed)
 	workload.HasNativeTasks = true
 	s.background.Go(func() { workload.Run(s.backgroundContext, tasksPerSecond) })
-	// A move expires the cursors of its keys, so only those of the other tenants last through the migration.
-	s.startRangeMovesOf(s.recorder.GetTenants()[tenantCount/2:])
+	s.startRangeMovesOf(s.recorder.GetTenants()[:plan.movedTenantCount])
 	time.Sleep(faultDuration)
 	s.SetBinary(binary)
-	for _, role := range roles {
+	var upgradedNames []string
+	for _, role := range plan.roles {
 		for _, name := range s.ListNodes(role) {
 			require.EqualValues(s.t, 2, s.GetStatus().FeatureLevel)
-			s.requireRefusedFeeds()
+			s.requireRefusedFeatures(upgradedNames)
 			s.KillNodes(name) // The new release then replays entries of the previous one.
 			s.StartNodes(name)
+			upgradedNames = append(upgradedNames, name)
 			s.waitForRecovery()
 			if role == testcluster.Control && s.GetStatus().FeatureLevel == 2 {
 				s.requireEqualReplicas()
@@ -65,15 +73,10 @@ func (s *scenario) upgradeNodes(binary string, roles []credentials.Role) {
 		}
 		return nil
 	})
-	s.WaitUntil("every gateway has the level", func(context.Context) error {
-		if statuses := s.listFeedStatuses(); slices.Max(statuses) != http.StatusOK {
-			return fmt.Errorf("/v1/changes has the statuses %v", statuses)
-		}
-		return nil
-	})
 	s.startFeeds(s.listEndpoints(nil)) // The migration rewrites every head, which is no change.
 	s.t.Logf("a scrub starts with %d unmigrated keys", countUnmigratedKeys(s.GetStatus()))
 	s.requireEqualReplicas()
+	s.requireWorkingFeatures()
 	time.Sleep(faultDuration)
 	s.requireEqualReplicas() // This one covers the new level's entries under load and moves.
 	s.requireFullRepair()    // It ends the moves, which delay the migration.
@@ -91,19 +94,6 @@ func countUnmigratedKeys(status *admin.Status) (keyCount uint64) {
 		keyCount += group.UnmigratedKeyCount
 	}
 	return keyCount
-}
-
-func (s *scenario) listFeedStatuses() (statuses []int) {
-	for _, endpoint := range s.listEndpoints(nil) {
-		status, _ := s.sendUnrecorded(http.MethodGet, endpoint+"/v1/changes", s.Token, nil)
-		statuses = append(statuses, status)
-	}
-	return statuses
-}
-
-// requireRefusedFeeds expects that no gateway issues a cursor which a leader of the previous release could not continue.
-func (s *scenario) requireRefusedFeeds() {
-	require.Subset(s.t, []int{http.StatusBadRequest, http.StatusConflict}, s.listFeedStatuses())
 }
 
 // requireEqualReplicas scrubs every replica. One whose digest differs from a majority's sets its store aside.
