@@ -83,6 +83,10 @@ func (r coreReplicas) IsCaughtUp(groupID uint32) bool {
 
 func (r coreReplicas) FindLedger(groupID uint32) *witness.Ledger { return r.Index.FindLedger(groupID) }
 
+func (r coreReplicas) RecordWitnessUptime(nodeID uint32, answer *wire.WitnessedCommits) {
+	r.Index.RecordWitnessUptime(nodeID, answer)
+}
+
 func (r coreReplicas) HasCommits(groupID uint32, positions ...*wire.CommitPosition) bool {
 	return r.Index.HasCommits(groupID, positions)
 }

@@ -43,7 +43,7 @@ func serveListCommits(server *process, _ *node, _ *wire.Empty) (*wire.WitnessedC
 	if server.control != nil {
 		return server.control.core.Verifier.ListCommits(), nil
 	}
-	return &wire.WitnessedCommits{Positions: server.storage.commits.GetPositions(), Incarnation: server.incarnation}, nil
+	return witness.BuildAnswer(server.maps.Get(), server.storage.commits.GetPositions(), server.incarnation, server.getElapsed().Milliseconds()), nil
 }
 
 // serveReportCommits delays its response only briefly, because a simulated crash resets no pending call. It announces

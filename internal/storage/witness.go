@@ -56,7 +56,7 @@ func (p *process) serveAsWitness(server *rpc.Server) {
 	})
 	wire.ListCommits.HandleInline(server, func(_ *credentials.Identity, _ *wire.Empty, reply func(*wire.WitnessedCommits, error)) {
 		if file := opened.Load(); file != nil {
-			reply(&wire.WitnessedCommits{Positions: file.GetPositions(), Incarnation: p.Incarnation}, nil)
+			reply(witness.BuildAnswer(p.Maps.Get(), file.GetPositions(), p.Incarnation, node.GetProcessTime().UptimeMs), nil)
 		} else {
 			reply(nil, errNoCommitFile)
 		}

@@ -22,6 +22,10 @@ type Members interface {
 	ReadVoterClocks() map[uint32]int64
 	// ListGateways returns the ids of the gateways that are up.
 	ListGateways() []uint32
+	// ListWitnesses returns the ids of the storage nodes that witness the group and are up.
+	ListWitnesses() []uint32
+	// HasAskedWitnesses reports that the node has had their answers since its start.
+	HasAskedWitnesses() bool
 }
 
 // Input is the state of a group, and of its leader's clocks, at one instant.
@@ -63,6 +67,7 @@ type Leader struct {
 	// ones cannot add up.
 	anchorOffsetMs, anchorElapsedMs int64
 	outage
+	reference
 	checksum uint64
 }
 
@@ -96,10 +101,14 @@ func (l *Leader) Update(input Input) (_ Reading, ok bool) {
 		l.accepted.OutageCount, l.isCounted = l.accepted.OutageCount+1, true
 	}
 	l.accepted.HasGatewayClocks = l.accepted.HasGatewayClocks || len(l.readGatewayTimes()) > 0
+	wasSynchronized := l.isSynchronized
 	if l.isSynchronized || isFirstReading {
 		l.followMedian(lowerMs, upperMs, localStepMs)
 	} else {
 		lowerMs, upperMs = l.measureOutage(localStepMs)
+	}
+	if l.isSynchronized && !wasSynchronized {
+		l.startReference()
 	}
 	l.setReading(lowerMs, upperMs)
 	return l.reading, true
@@ -173,10 +182,13 @@ func (l *Leader) HasUnloggedChange() bool {
 	isSameError := func(a, b *wire.ClockOffset) bool {
 		return a.NodeId == b.NodeId && isWithin(a.OffsetMs-b.OffsetMs, MaxSkewMs)
 	}
+	isSameStart := func(a, b *wire.WitnessStart) bool {
+		return a.Incarnation == b.Incarnation && isWithin(a.TimeMs-b.TimeMs, MaxSkewMs)
+	}
 	return logged == nil || !isWithin(current.OffsetMs-logged.OffsetMs, MaxSkewMs) || current.OutageCount != logged.OutageCount ||
 		!isWithin(step.GetSizeMs()-loggedStep.GetSizeMs(), MaxSkewMs) ||
 		step.GetStartElapsedMs() != loggedStep.GetStartElapsedMs() || step.GetIsContradicted() != loggedStep.GetIsContradicted() ||
 		current.HasGatewayClocks != logged.HasGatewayClocks || current.IsContradicted != logged.IsContradicted ||
-		!slices.Equal(current.WrongNodeIds, logged.WrongNodeIds) ||
+		!slices.Equal(current.WrongNodeIds, logged.WrongNodeIds) || !slices.EqualFunc(current.WitnessStarts, logged.WitnessStarts, isSameStart) ||
 		!slices.EqualFunc(current.GatewayErrors, logged.GatewayErrors, isSameError)
 }

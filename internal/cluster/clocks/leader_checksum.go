@@ -6,7 +6,7 @@ import "github.com/corvane/certkv/internal/cluster/wire"
 // every replica would follow a flipped bit in it.
 func (l *Leader) computeChecksum() uint64 {
 	return wire.ExtendChecksum(l.accepted.ComputeChecksum(),
-		int64(l.startedAt.Sub(l.node.start.Now)), l.startElapsedMs, l.anchorOffsetMs, l.anchorElapsedMs)
+		int64(l.startedAt.Sub(l.node.start.Now)), l.startElapsedMs, l.anchorOffsetMs, l.anchorElapsedMs, l.referenceOffsetMs)
 }
 
 // updateChecksum ends each method that changes that state.

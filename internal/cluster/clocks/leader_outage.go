@@ -16,7 +16,7 @@ type outage struct {
 	isCounted bool
 	// isSynchronized reports that the accepted clock has matched the voters' clocks since, so a step is not downtime.
 	isSynchronized bool
-	// awaitingSinceMs is the elapsed time since which the leader lacks a gateway's sample to measure the outage, or 0.
+	// awaitingSinceMs is the elapsed time since which the leader lacks a gateway's or the witnesses' samples to measure the outage, or 0.
 	awaitingSinceMs int64
 	// gatewayDifferenceMs is how far the voters are ahead of the gateways that contradict them on the outage.
 	gatewayDifferenceMs int64
@@ -42,7 +42,7 @@ func (l *Leader) MayHaveMissedDowntime() bool {
 func (l *Leader) measureOutage(localStepMs int64) (earliestMs, latestMs int64) {
 	lowerMs, upperMs, timesMs := l.input.LowerMs, l.input.UpperMs, l.readGatewayTimes()
 	readings, awaitingSinceMs, wasContradicted := l.interpretSamples(timesMs), l.awaitingSinceMs, l.accepted.IsContradicted
-	if l.mustAwaitGateway(timesMs, readings) {
+	if l.mustAwaitGateway(timesMs, readings) || len(l.accepted.WitnessStarts) > 0 && !l.members.HasAskedWitnesses() {
 		l.awaitingSinceMs = cmp.Or(awaitingSinceMs, l.reading.ElapsedMs)
 		return lowerMs, UnboundedTimeMs
 	}
@@ -109,8 +109,8 @@ func (l *Leader) interpretSamples(timesMs gatewayTimes) gatewayReadings {
 			if timeMs < l.getAcceptedMs()-MaxErrorMs { // No outage explains it.
 				continue
 			}
-			// A time after that of the voters prolongs new TTLs, so only a gateway that ran through the outage may claim it.
-			if timeMs <= l.input.UpperMs+MaxErrorMs || l.node.isSteadySince(nodeID, l.startTimeMs+errorMs+MaxErrorMs) {
+			// A time after that of the voters prolongs new TTLs, so a node that ran through the outage must have measured it.
+			if timeMs <= l.input.UpperMs+MaxErrorMs || l.node.isSteadySince(nodeID, l.startTimeMs+errorMs+MaxErrorMs) || l.isMeasuredByWitness(timeMs) {
 				readings[nodeID] = append(readings[nodeID], timeMs)
 			}
 		}
@@ -236,12 +236,22 @@ func (l *Leader) recordWrongClocks() {
 	accepted.WrongNodeIds = slices.DeleteFunc(accepted.WrongNodeIds, hasSample)
 	accepted.GatewayErrors = slices.DeleteFunc(accepted.GatewayErrors, func(logged *wire.ClockOffset) bool { return hasSample(logged.NodeId) })
 	for nodeID, timeMs := range timesMs {
-		errorMs := timeMs - l.getAcceptedMs()
-		if !isWithin(errorMs, MaxErrorMs) && !isWithin(errorMs-accepted.PendingStep.GetSizeMs(), MaxErrorMs) {
+		leadMs := timeMs - l.getAcceptedMs()
+		if accepted.PendingStep != nil && isWithin(leadMs-accepted.PendingStep.SizeMs, MaxErrorMs) {
+			continue
+		}
+		_, isVoter := voterTimesMs[nodeID]
+		errorMs, isSteady := leadMs, false
+		if !isVoter {
+			errorMs, isSteady = l.measureGatewayError(nodeID, leadMs)
+		}
+		isWrong := !isWithin(errorMs, MaxErrorMs)
+		if isWrong {
 			accepted.WrongNodeIds = append(accepted.WrongNodeIds, nodeID)
-			if _, isVoter := voterTimesMs[nodeID]; !isVoter {
-				accepted.GatewayErrors = append(accepted.GatewayErrors, &wire.ClockOffset{NodeId: nodeID, OffsetMs: errorMs})
-			}
+		}
+		// Drift is logged early, because the reference can hide its last part.
+		if isWrong && !isVoter || isSteady && l.input.CountsOutages && !isWithin(errorMs, MaxSkewMs) {
+			accepted.GatewayErrors = append(accepted.GatewayErrors, &wire.ClockOffset{NodeId: nodeID, OffsetMs: errorMs})
 		}
 	}
 	slices.Sort(accepted.WrongNodeIds)

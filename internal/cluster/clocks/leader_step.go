@@ -39,6 +39,7 @@ func (l *Leader) followMedian(lowerMs, upperMs, localStepMs int64) {
 		accepted.OffsetMs += stepMs
 		if !isImmediate {
 			accepted.LastStepMs = 0
+			l.resetReference()
 		}
 		if !isImmediate || !l.isSynchronized {
 			l.anchorOffsetMs = accepted.OffsetMs
@@ -73,6 +74,7 @@ func (l *Leader) doesJumpExplain(spreadMs int64) bool {
 func (l *Leader) followDrift() {
 	limitMs := (l.reading.ElapsedMs - l.anchorElapsedMs) / driftPeriodMs
 	l.anchorOffsetMs += min(max(l.accepted.OffsetMs-l.anchorOffsetMs, -limitMs), limitMs)
+	l.referenceOffsetMs -= min(max(l.getReferenceLeadMs(), -limitMs), limitMs)
 	l.anchorElapsedMs += limitMs * driftPeriodMs
 }
 
@@ -92,6 +94,7 @@ func (l *Leader) isSmallStep(stepMs int64) bool {
 func (l *Leader) ReviewStep(isUnused bool) (acceptedStepMs int64) {
 	defer l.updateChecksum()
 	l.recordWrongClocks()
+	l.recordWitnessStarts()
 	step := l.accepted.PendingStep
 	if step == nil || l.awaitingSinceMs != 0 {
 		return 0
@@ -132,7 +135,7 @@ func (l *Leader) isPendingStepContradicted() bool {
 	if !l.isSynchronized && !l.accepted.IsContradicted && step.MayBeDowntime {
 		earlierMs = l.acceptedStepMs
 	}
-	return l.isStepContradicted(l.getAcceptedMs()-earlierMs, step.SizeMs+earlierMs)
+	return l.isStepContradicted(l.getAcceptedMs()-earlierMs, step.SizeMs+earlierMs) || l.addsToSmallSteps(step.SizeMs)
 }
 
 // getStepDeadlineMs returns the elapsed time at which the pending step is accepted.
@@ -168,6 +171,9 @@ func (l *Leader) acceptStep() (stepMs int64) {
 	stepMs = accepted.PendingStep.SizeMs
 	accepted.OffsetMs, accepted.LastStepMs, accepted.PendingStep = accepted.OffsetMs+stepMs, stepMs, nil
 	l.anchorOffsetMs, l.acceptedStepMs = accepted.OffsetMs, max(0, l.acceptedStepMs+stepMs)
+	if !isWithin(l.getReferenceLeadMs(), MaxErrorMs) {
+		l.resetReference()
+	}
 	return stepMs
 }
 
@@ -187,6 +193,7 @@ func (l *Leader) ConfirmTime(timeMs int64) (acceptedStepMs int64, err error) {
 		l.isSynchronized, l.awaitingSinceMs, l.gatewayDifferenceMs = true, 0, 0
 	}
 	acceptedStepMs = l.acceptStep()
+	l.resetReference()
 	l.recordWrongClocks()
 	return acceptedStepMs, nil
 }

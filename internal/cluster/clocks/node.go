@@ -28,6 +28,7 @@ type Node struct {
 	// resumedAt is when it learned of the last one, or its start.
 	resumedAt time.Time
 	gateways  map[uint32]gatewaySample
+	witnesses map[uint32]witnessSample
 }
 
 type gatewaySample struct {
@@ -40,7 +41,7 @@ type gatewaySample struct {
 func NewNode(start Local) *Node {
 	return &Node{
 		start: start, local: stepDetector{previous: start}, suspended: start.Suspended, resumedAt: start.Now,
-		gateways: map[uint32]gatewaySample{},
+		gateways: map[uint32]gatewaySample{}, witnesses: map[uint32]witnessSample{},
 	}
 }
 

@@ -397,11 +397,13 @@ type AcceptedClock struct {
 	IsContradicted bool `protobuf:"varint,92,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
 	// The voters and gateways whose clocks were wrong in the last samples of a synchronized leader, sorted.
 	WrongNodeIds []uint32 `protobuf:"varint,93,rep,packed,name=wrong_node_ids,json=wrongNodeIds,proto3" json:"wrong_node_ids,omitempty"`
-	// How far the gateways in wrong_node_ids were then ahead of the accepted clock, sorted by node id.
+	// How far the gateways in wrong_node_ids, and those that approach that limit, were then ahead. Sorted by node id.
 	GatewayErrors []*ClockOffset `protobuf:"bytes,117,rep,name=gateway_errors,json=gatewayErrors,proto3" json:"gateway_errors,omitempty"`
 	// It grows whenever elapsed time may have stood still: at each new term, and after a pause of the leader's machine.
 	// From feature level 3 on.
-	OutageCount   uint64 `protobuf:"varint,4,opt,name=outage_count,json=outageCount,proto3" json:"outage_count,omitempty"`
+	OutageCount uint64 `protobuf:"varint,4,opt,name=outage_count,json=outageCount,proto3" json:"outage_count,omitempty"`
+	// As a synchronized leader has last measured them. From feature level 3 on.
+	WitnessStarts []*WitnessStart `protobuf:"bytes,5,rep,name=witness_starts,json=witnessStarts,proto3" json:"witness_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,74 @@ func (x *AcceptedClock) GetOutageCount() uint64 {
 	return 0
 }
 
+func (x *AcceptedClock) GetWitnessStarts() []*WitnessStart {
+	if x != nil {
+		return x.WitnessStarts
+	}
+	return nil
+}
+
+// What the accepted clock showed at the start of a storage node's process, whose uptime can then measure an outage.
+type WitnessStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessStart) Reset() {
+	*x = WitnessStart{}
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessStart) ProtoMessage() {}
+
+func (x *WitnessStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessStart.ProtoReflect.Descriptor instead.
+func (*WitnessStart) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WitnessStart) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *WitnessStart) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *WitnessStart) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // A difference between the voters' median clock and the accepted clock.
 type ClockStep struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -509,7 +579,7 @@ type ClockStep struct {
 
 func (x *ClockStep) Reset() {
 	*x = ClockStep{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +591,7 @@ func (x *ClockStep) String() string {
 func (*ClockStep) ProtoMessage() {}
 
 func (x *ClockStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[4]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +604,7 @@ func (x *ClockStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockStep.ProtoReflect.Descriptor instead.
 func (*ClockStep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClockStep) GetSizeMs() int64 {
@@ -596,7 +666,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +678,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[5]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +691,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ownership) GetFormatVersion() uint32 {
@@ -698,7 +768,7 @@ type ImportRecord struct {
 
 func (x *ImportRecord) Reset() {
 	*x = ImportRecord{}
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +780,7 @@ func (x *ImportRecord) String() string {
 func (*ImportRecord) ProtoMessage() {}
 
 func (x *ImportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[6]
+	mi := &file_internal_cluster_wire_index_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +793,7 @@ func (x *ImportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRecord.ProtoReflect.Descriptor instead.
 func (*ImportRecord) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_wire_index_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportRecord) GetSpan() *Span {
@@ -782,7 +852,7 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\bprogress\x18\x02 \x01(\v2\x11.certkv.MigrationR\bprogress\"R\n" +
 	"\tMigration\x12\x19\n" +
 	"\bnext_key\x18\x01 \x01(\fR\anextKey\x12*\n" +
-	"\x11scanned_key_count\x18\x02 \x01(\x04R\x0fscannedKeyCount\"\xe0\x02\n" +
+	"\x11scanned_key_count\x18\x02 \x01(\x04R\x0fscannedKeyCount\"\x9d\x03\n" +
 	"\rAcceptedClock\x12\x1b\n" +
 	"\toffset_ms\x18\x01 \x01(\x03R\boffsetMs\x124\n" +
 	"\fpending_step\x18\x02 \x01(\v2\x11.certkv.ClockStepR\vpendingStep\x12 \n" +
@@ -792,7 +862,12 @@ const file_internal_cluster_wire_index_log_proto_rawDesc = "" +
 	"\x0fis_contradicted\x18\\ \x01(\bR\x0eisContradicted\x12$\n" +
 	"\x0ewrong_node_ids\x18] \x03(\rR\fwrongNodeIds\x12:\n" +
 	"\x0egateway_errors\x18u \x03(\v2\x13.certkv.ClockOffsetR\rgatewayErrors\x12!\n" +
-	"\foutage_count\x18\x04 \x01(\x04R\voutageCount\"\xc8\x01\n" +
+	"\foutage_count\x18\x04 \x01(\x04R\voutageCount\x12;\n" +
+	"\x0ewitness_starts\x18\x05 \x03(\v2\x14.certkv.WitnessStartR\rwitnessStarts\"b\n" +
+	"\fWitnessStart\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xc8\x01\n" +
 	"\tClockStep\x12\x17\n" +
 	"\asize_ms\x18\x01 \x01(\x03R\x06sizeMs\x12(\n" +
 	"\x10start_elapsed_ms\x18\x02 \x01(\x03R\x0estartElapsedMs\x12&\n" +
@@ -826,50 +901,52 @@ func file_internal_cluster_wire_index_log_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_wire_index_log_proto_rawDescData
 }
 
-var file_internal_cluster_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_cluster_wire_index_log_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_wire_index_log_proto_goTypes = []any{
 	(*IndexEntry)(nil),         // 0: certkv.IndexEntry
 	(*MigrationStep)(nil),      // 1: certkv.MigrationStep
 	(*Migration)(nil),          // 2: certkv.Migration
 	(*AcceptedClock)(nil),      // 3: certkv.AcceptedClock
-	(*ClockStep)(nil),          // 4: certkv.ClockStep
-	(*Ownership)(nil),          // 5: certkv.Ownership
-	(*ImportRecord)(nil),       // 6: certkv.ImportRecord
-	(*LoggedCommand)(nil),      // 7: certkv.LoggedCommand
-	(*LoggedWrite)(nil),        // 8: certkv.LoggedWrite
-	(*StepMoveRequest)(nil),    // 9: certkv.StepMoveRequest
-	(*Span)(nil),               // 10: certkv.Span
-	(*RepairGroupRequest)(nil), // 11: certkv.RepairGroupRequest
-	(*SetHistoryRequest)(nil),  // 12: certkv.SetHistoryRequest
-	(*HistoryRecord)(nil),      // 13: certkv.HistoryRecord
-	(*ClockOffset)(nil),        // 14: certkv.ClockOffset
-	(*MoveProgress)(nil),       // 15: certkv.MoveProgress
-	(*RecoveryState)(nil),      // 16: certkv.RecoveryState
+	(*WitnessStart)(nil),       // 4: certkv.WitnessStart
+	(*ClockStep)(nil),          // 5: certkv.ClockStep
+	(*Ownership)(nil),          // 6: certkv.Ownership
+	(*ImportRecord)(nil),       // 7: certkv.ImportRecord
+	(*LoggedCommand)(nil),      // 8: certkv.LoggedCommand
+	(*LoggedWrite)(nil),        // 9: certkv.LoggedWrite
+	(*StepMoveRequest)(nil),    // 10: certkv.StepMoveRequest
+	(*Span)(nil),               // 11: certkv.Span
+	(*RepairGroupRequest)(nil), // 12: certkv.RepairGroupRequest
+	(*SetHistoryRequest)(nil),  // 13: certkv.SetHistoryRequest
+	(*HistoryRecord)(nil),      // 14: certkv.HistoryRecord
+	(*ClockOffset)(nil),        // 15: certkv.ClockOffset
+	(*MoveProgress)(nil),       // 16: certkv.MoveProgress
+	(*RecoveryState)(nil),      // 17: certkv.RecoveryState
 }
 var file_internal_cluster_wire_index_log_proto_depIdxs = []int32{
 	3,  // 0: certkv.IndexEntry.accepted_clock:type_name -> certkv.AcceptedClock
-	7,  // 1: certkv.IndexEntry.commands:type_name -> certkv.LoggedCommand
-	8,  // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
-	9,  // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
-	10, // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
-	11, // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
+	8,  // 1: certkv.IndexEntry.commands:type_name -> certkv.LoggedCommand
+	9,  // 2: certkv.IndexEntry.writes:type_name -> certkv.LoggedWrite
+	10, // 3: certkv.IndexEntry.move_step:type_name -> certkv.StepMoveRequest
+	11, // 4: certkv.IndexEntry.initial_spans:type_name -> certkv.Span
+	12, // 5: certkv.IndexEntry.repair:type_name -> certkv.RepairGroupRequest
 	1,  // 6: certkv.IndexEntry.migration_step:type_name -> certkv.MigrationStep
-	12, // 7: certkv.IndexEntry.history_settings:type_name -> certkv.SetHistoryRequest
-	13, // 8: certkv.IndexEntry.sweep_records:type_name -> certkv.HistoryRecord
+	13, // 7: certkv.IndexEntry.history_settings:type_name -> certkv.SetHistoryRequest
+	14, // 8: certkv.IndexEntry.sweep_records:type_name -> certkv.HistoryRecord
 	2,  // 9: certkv.MigrationStep.progress:type_name -> certkv.Migration
-	4,  // 10: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
-	14, // 11: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
-	10, // 12: certkv.Ownership.spans:type_name -> certkv.Span
-	15, // 13: certkv.Ownership.move:type_name -> certkv.MoveProgress
-	16, // 14: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
-	6,  // 15: certkv.Ownership.imports:type_name -> certkv.ImportRecord
-	2,  // 16: certkv.Ownership.migration:type_name -> certkv.Migration
-	10, // 17: certkv.ImportRecord.span:type_name -> certkv.Span
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 10: certkv.AcceptedClock.pending_step:type_name -> certkv.ClockStep
+	15, // 11: certkv.AcceptedClock.gateway_errors:type_name -> certkv.ClockOffset
+	4,  // 12: certkv.AcceptedClock.witness_starts:type_name -> certkv.WitnessStart
+	11, // 13: certkv.Ownership.spans:type_name -> certkv.Span
+	16, // 14: certkv.Ownership.move:type_name -> certkv.MoveProgress
+	17, // 15: certkv.Ownership.recovery:type_name -> certkv.RecoveryState
+	7,  // 16: certkv.Ownership.imports:type_name -> certkv.ImportRecord
+	2,  // 17: certkv.Ownership.migration:type_name -> certkv.Migration
+	11, // 18: certkv.ImportRecord.span:type_name -> certkv.Span
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_wire_index_log_proto_init() }
@@ -889,7 +966,7 @@ func file_internal_cluster_wire_index_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_wire_index_log_proto_rawDesc), len(file_internal_cluster_wire_index_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

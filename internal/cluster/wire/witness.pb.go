@@ -199,8 +199,10 @@ type WitnessedCommits struct {
 	Incarnation uint64 `protobuf:"fixed64,76,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// In RecordCommits, by group id: the witness's position of another term, which the sender's log contains.
 	VerifiedPositions map[uint32]*CommitPosition `protobuf:"bytes,77,rep,name=verified_positions,json=verifiedPositions,proto3" json:"verified_positions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a storage node's answer to ListCommits, from feature level 3 on.
+	UptimeMs      int64 `protobuf:"varint,1,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessedCommits) Reset() {
@@ -254,6 +256,13 @@ func (x *WitnessedCommits) GetVerifiedPositions() map[uint32]*CommitPosition {
 	return nil
 }
 
+func (x *WitnessedCommits) GetUptimeMs() int64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
 var File_internal_cluster_wire_witness_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_witness_proto_rawDesc = "" +
@@ -271,11 +280,12 @@ const file_internal_cluster_wire_witness_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\x05value:\x028\x01\" \n" +
 	"\bMapEpoch\x12\x14\n" +
-	"\x05epoch\x18K \x01(\x04R\x05epoch\"\x8f\x03\n" +
+	"\x05epoch\x18K \x01(\x04R\x05epoch\"\xac\x03\n" +
 	"\x10WitnessedCommits\x12E\n" +
 	"\tpositions\x18K \x03(\v2'.certkv.WitnessedCommits.PositionsEntryR\tpositions\x12 \n" +
 	"\vincarnation\x18L \x01(\x06R\vincarnation\x12^\n" +
-	"\x12verified_positions\x18M \x03(\v2/.certkv.WitnessedCommits.VerifiedPositionsEntryR\x11verifiedPositions\x1aT\n" +
+	"\x12verified_positions\x18M \x03(\v2/.certkv.WitnessedCommits.VerifiedPositionsEntryR\x11verifiedPositions\x12\x1b\n" +
+	"\tuptime_ms\x18\x01 \x01(\x03R\buptimeMs\x1aT\n" +
 	"\x0ePositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.certkv.CommitPositionR\x05value:\x028\x01\x1a\\\n" +

@@ -87,6 +87,7 @@ func (m *WitnessedCommits) CloneVT() *WitnessedCommits {
 	}
 	r := new(WitnessedCommits)
 	r.Incarnation = m.Incarnation
+	r.UptimeMs = m.UptimeMs
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make(map[uint32]*CommitPosition, len(rhs))
 		for k, v := range rhs {
@@ -202,6 +203,9 @@ func (this *WitnessedCommits) EqualVT(that *WitnessedCommits) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.UptimeMs != that.UptimeMs {
 		return false
 	}
 	if len(this.Positions) != len(that.Positions) {
@@ -492,6 +496,11 @@ func (m *WitnessedCommits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xda
 		}
 	}
+	if m.UptimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMs))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -562,6 +571,9 @@ func (m *WitnessedCommits) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.UptimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
+	}
 	if len(m.Positions) > 0 {
 		for k, v := range m.Positions {
 			_ = k
@@ -1038,6 +1050,25 @@ func (m *WitnessedCommits) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			return fmt.Errorf("proto: WitnessedCommits: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
+			}
+			m.UptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 75:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Positions", wireType)
@@ -1743,6 +1774,25 @@ func (m *WitnessedCommits) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			return fmt.Errorf("proto: WitnessedCommits: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMs", wireType)
+			}
+			m.UptimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 75:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Positions", wireType)

@@ -39,4 +39,6 @@ type Replicas interface {
 	FindLedger(groupID uint32) *Ledger
 	// HasCommits reports whether the replica of an index group has positions, or need not have them. It may read the disk.
 	HasCommits(groupID uint32, positions ...*wire.CommitPosition) bool
+	// RecordWitnessUptime takes a storage node's answer to wire.ListCommits. It does not block.
+	RecordWitnessUptime(nodeID uint32, answer *wire.WitnessedCommits)
 }

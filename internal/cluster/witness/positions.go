@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/corvane/certkv/internal/cluster/clustermap"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
@@ -71,4 +72,13 @@ func SavePositions(ctx context.Context, file PositionFile, request *wire.Witness
 		}
 	}
 	return response, nil
+}
+
+// BuildAnswer returns a storage node's answer to wire.ListCommits.
+func BuildAnswer(current *clustermap.Map, positions map[uint32]*wire.CommitPosition, incarnation uint64, uptimeMs int64) *wire.WitnessedCommits {
+	answer := &wire.WitnessedCommits{Positions: positions, Incarnation: incarnation}
+	if current.HasFeatureLevel(release.FeatureLevel3) {
+		answer.UptimeMs = uptimeMs
+	}
+	return answer
 }

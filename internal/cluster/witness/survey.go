@@ -103,6 +103,9 @@ func (s *survey) requestPositions() {
 		wire.ListCommits.Start(s.Client, current.GetTarget(nodeID), &wire.Empty{}, nil, callTimeout, func(response *wire.WitnessedCommits, err error) {
 			defer s.pendingIDs.Delete(nodeID)
 			if err == nil && CheckSender(s.Maps.Get(), nodeID, response) == nil {
+				if response.UptimeMs != 0 {
+					s.Replicas.RecordWitnessUptime(nodeID, response)
+				}
 				s.recordAnswer(current.Nodes[nodeID], groupIDs, response.Positions)
 			}
 		})

@@ -39,6 +39,8 @@ func (n *testNode) HasReplica(groupID uint32) bool {
 func (*testNode) IsCaughtUp(uint32) bool      { return true }
 func (n *testNode) FindLedger(uint32) *Ledger { return n.ledger }
 
+func (*testNode) RecordWitnessUptime(uint32, *wire.WitnessedCommits) {}
+
 func (*testNode) HasCommits(_ uint32, positions ...*wire.CommitPosition) bool {
 	return len(positions) == 0
 }

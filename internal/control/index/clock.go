@@ -7,6 +7,7 @@ import (
 	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/rpc"
 	"github.com/corvane/certkv/internal/cluster/wire"
+	"github.com/corvane/certkv/internal/cluster/witness"
 	"github.com/corvane/certkv/internal/control/index/state"
 )
 
@@ -37,6 +38,22 @@ func (c *groupClock) ListGateways() (nodeIDs []uint32) {
 		}
 	}
 	return nodeIDs
+}
+
+// ListWitnesses implements clocks.Members.
+func (c *groupClock) ListWitnesses() []uint32 {
+	return witness.ListWritable(c.group.service.options.Maps.Get(), c.group.id)
+}
+
+// HasAskedWitnesses implements clocks.Members.
+func (c *groupClock) HasAskedWitnesses() bool {
+	isVerified := c.group.service.options.IsHistoryVerified
+	return isVerified == nil || isVerified(c.group.id)
+}
+
+// RecordWitnessUptime takes a storage node's answer to wire.ListCommits.
+func (s *Service) RecordWitnessUptime(nodeID uint32, answer *wire.WitnessedCommits) {
+	s.clocks.RecordWitnessUptime(nodeID, answer.Incarnation, answer.UptimeMs, s.options.ReadLocalClocks().Now)
 }
 
 // updateLocked sets ElapsedMs even if it fails.
