@@ -81,11 +81,13 @@ The simulation has no scoped tokens.
 
 ## Which clock ends a token
 
-Expiry first followed the gateway's wall clock, so a gateway whose clock was behind accepted a token for that much longer. The options were reasoned, and only the last was built.
+Expiry first followed the gateway's wall clock, so a gateway whose clock was behind accepted a token for that much longer. The options were reasoned, and the last two were built.
 
 | option | verdict |
 |---|---|
 | The index leader checks the expiry | Every lookup and command would carry it, and a token's creation reaches no leader. |
-| Group time alone | It would also serve a gateway that is ahead. But a correction of control clocks that were behind counts only after 10 minutes, and tokens would last that much longer. |
-| The last sample of any group | A leader without a quorum's clocks reports its committed time, and a group without a range follows any step. |
-| **The latest of the wall clock and the recent samples of the groups with a range** | One atomic load per request. A gateway that is ahead still ends tokens early, and gives its own a late `expires_at`. |
+| The last sample of any group | A group may have missed an outage, and one without a range follows any step. |
+| The later of the wall clock and group time | It landed first. An independent test then had a gateway that was a day ahead issue a token with a TTL of 2 s, which the others accepted for a day. |
+| **The recent samples of the groups with a range, and the end of their uncertainty** | One atomic load per request. A token ends as a key does, whichever gateway is wrong. |
+
+I had rejected group time alone because a step of all clocks, as after a pause, counts only after 10 minutes. The leader now reports that uncertainty too, and such tokens get 503.

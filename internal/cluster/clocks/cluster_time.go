@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// timeWindow is how long a sample counts at least. A leader that lacks a quorum's clocks reports an old time, which
-	// must not replace a right one.
+	// timeWindow is how long a sample counts at least. The time of a group that has missed an outage must not replace
+	// that of the others.
 	timeWindow = 2 * ReportInterval
 	// maxTimeSampleDelay bounds how far a sample can lag.
 	maxTimeSampleDelay = 2 * time.Second
@@ -38,7 +38,7 @@ type clusterTimeState struct {
 	windowStartedAt, lastSentAt time.Time
 }
 
-// RecordSample takes the time_ms and latest_time_ms in the reply to a request from sentAt.
+// RecordSample takes the time_ms and uncertain_until_ms in the reply to a request from sentAt.
 func (t *ClusterTime) RecordSample(timeMs, latestTimeMs int64, sentAt, now time.Time) {
 	if latestTimeMs >= UnboundedTimeMs || now.Sub(sentAt) > maxTimeSampleDelay {
 		return
@@ -65,15 +65,19 @@ func (t *ClusterTime) IsSampleDue(now time.Time) bool {
 	return state == nil || now.Sub(state.lastSentAt) >= ReportInterval
 }
 
-// ReadRange returns the later of the wall clock of now and group time, and the latest time that may be true. It reports
-// false without a sample since the last pause of this machine.
+// ReadRange returns group time, and the latest time that may be true. The wall clock of now replaces group time if it
+// is in that range, or ahead of it by no more than a sample can lag. ReadRange reports false without a sample since the
+// last pause of this machine and the last step forward of its wall clock, which may have ended a pause.
 func (t *ClusterTime) ReadRange(now time.Time, pauses *PauseDetector) (nowMs, latestMs int64, ok bool) {
-	state := t.state.Load()
-	if state == nil || pauses.WasDetectedSince(state.lastSentAt) {
+	state, wallMs := t.state.Load(), now.UnixMilli()
+	if state == nil || pauses.WasDetectedSince(state.lastSentAt) ||
+		getStepMs(Local{Now: state.lastSentAt, UnixMs: state.lastSentAt.UnixMilli()}, Local{Now: now, UnixMs: wallMs}) > MaxErrorMs {
 		return 0, 0, false
 	}
 	known := state.current.mergeRange(state.previous).advanceRange(now.Sub(state.windowStartedAt))
-	nowMs = max(known.nowMs, now.UnixMilli())
+	if nowMs = known.nowMs; wallMs <= max(nowMs, known.latestMs)+MaxErrorMs {
+		nowMs = max(nowMs, wallMs)
+	}
 	if known.latestMs <= nowMs+MaxErrorMs {
 		return nowMs, nowMs, true
 	}

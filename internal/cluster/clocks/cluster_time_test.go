@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestClusterTimeIsTheLatestOfTheRecentSamplesAndTheWallClock(t *testing.T) {
+func TestClusterTimeIsTheLatestRecentSampleOrAWallClockInItsRange(t *testing.T) {
 	var times ClusterTime
 	var pauses PauseDetector
 	now := startTime
@@ -30,12 +30,14 @@ func TestClusterTimeIsTheLatestOfTheRecentSamplesAndTheWallClock(t *testing.T) {
 	times.RecordSample(now.UnixMilli(), UnboundedTimeMs, now, now)
 	times.RecordSample(now.UnixMilli(), 0, now.Add(-time.Minute), now)
 	requireUnknown()
-	recordSample(time.Hour, 0)
-	recordSample(time.Minute, 0)
+	recordSample(time.Hour, time.Hour)
+	recordSample(time.Minute, time.Minute)
 	requireLeads(time.Hour, time.Hour)
-	recordSample(-time.Hour, 0)
+	recordSample(-time.Hour, -time.Hour)
 	requireLeads(time.Hour, time.Hour)
-	recordSample(-time.Hour, 0)
+	recordSample(-time.Hour, -time.Hour)
+	requireLeads(-time.Hour, -time.Hour)
+	recordSample(-time.Second, -time.Second)
 	requireLeads(0, 0)
 	recordSample(-time.Hour, time.Minute)
 	requireLeads(0, time.Minute)

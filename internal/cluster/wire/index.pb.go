@@ -850,8 +850,10 @@ type CommitResponse struct {
 	Position *CommitPosition `protobuf:"bytes,60,opt,name=position,proto3" json:"position,omitempty"`
 	// Set without writes, and after WRITE_STATUS_PAUSE_CHECK_REQUIRED.
 	PauseCheckRule *PauseCheckRule `protobuf:"bytes,61,opt,name=pause_check_rule,json=pauseCheckRule,proto3" json:"pause_check_rule,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set without writes: the latest time that may be true for any reason, or 0 if time_ms is certain.
+	UncertainUntilMs int64 `protobuf:"varint,62,opt,name=uncertain_until_ms,json=uncertainUntilMs,proto3" json:"uncertain_until_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -931,6 +933,13 @@ func (x *CommitResponse) GetPauseCheckRule() *PauseCheckRule {
 		return x.PauseCheckRule
 	}
 	return nil
+}
+
+func (x *CommitResponse) GetUncertainUntilMs() int64 {
+	if x != nil {
+		return x.UncertainUntilMs
+	}
+	return 0
 }
 
 // An interval in which a group's elapsed time has not stood still, as far as its leader knows.
@@ -2512,7 +2521,7 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\"\n" +
 	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\x12R\x05value\x12%\n" +
-	"\x0efailed_indexes\x18\x05 \x03(\rR\rfailedIndexes\"\xb0\x02\n" +
+	"\x0efailed_indexes\x18\x05 \x03(\rR\rfailedIndexes\"\xde\x02\n" +
 	"\x0eCommitResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.certkv.WriteResultR\aresults\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -2521,7 +2530,8 @@ const file_internal_cluster_wire_index_proto_rawDesc = "" +
 	"elapsed_ms\x18\x04 \x01(\x03R\telapsedMs\x12$\n" +
 	"\x0elatest_time_ms\x18- \x01(\x03R\flatestTimeMs\x122\n" +
 	"\bposition\x18< \x01(\v2\x16.certkv.CommitPositionR\bposition\x12@\n" +
-	"\x10pause_check_rule\x18= \x01(\v2\x16.certkv.PauseCheckRuleR\x0epauseCheckRule\"F\n" +
+	"\x10pause_check_rule\x18= \x01(\v2\x16.certkv.PauseCheckRuleR\x0epauseCheckRule\x12,\n" +
+	"\x12uncertain_until_ms\x18> \x01(\x03R\x10uncertainUntilMs\"F\n" +
 	"\x0fElapsedInterval\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vpause_count\x18\x02 \x01(\x04R\n" +

@@ -288,6 +288,7 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r.LatestTimeMs = m.LatestTimeMs
 	r.Position = m.Position.CloneVT()
 	r.PauseCheckRule = m.PauseCheckRule.CloneVT()
+	r.UncertainUntilMs = m.UncertainUntilMs
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*WriteResult, len(rhs))
 		for k, v := range rhs {
@@ -1289,6 +1290,9 @@ func (this *CommitResponse) EqualVT(that *CommitResponse) bool {
 		return false
 	}
 	if !this.PauseCheckRule.EqualVT(that.PauseCheckRule) {
+		return false
+	}
+	if this.UncertainUntilMs != that.UncertainUntilMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2756,6 +2760,13 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UncertainUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainUntilMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.PauseCheckRule != nil {
 		size, err := m.PauseCheckRule.MarshalToSizedBufferVT(dAtA[:i])
@@ -4537,6 +4548,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 	if m.PauseCheckRule != nil {
 		l = m.PauseCheckRule.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UncertainUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncertainUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7273,6 +7287,25 @@ func (m *CommitResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainUntilMs", wireType)
+			}
+			m.UncertainUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13174,6 +13207,25 @@ func (m *CommitResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainUntilMs", wireType)
+			}
+			m.UncertainUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"github.com/corvane/certkv/internal/cluster/clocks"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -64,6 +65,11 @@ func (g *group) buildCommitResponse(committed commitResult) *wire.CommitResponse
 	}
 	if len(outcomes) == 0 {
 		response.PauseCheckRule = g.buildPauseCheckRule()
+		if err != nil {
+			response.UncertainUntilMs = clocks.UnboundedTimeMs
+		} else if clock.IsUncertain() {
+			response.UncertainUntilMs = clock.LatestMs
+		}
 	}
 	response.Position = committed.position
 	results := make([]wire.WriteResult, len(outcomes))

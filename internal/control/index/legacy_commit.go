@@ -14,7 +14,7 @@ func (s *Service) Commit(request *wire.CommitRequest, reply func(*wire.CommitRes
 			result.Status = convertToLegacyStatus(result.Status)
 		}
 		if err == nil {
-			response.PauseCheckRule = nil // A CommitRequest has no pause check.
+			response.PauseCheckRule, response.UncertainUntilMs = nil, 0 // They need feature level 3.
 		}
 		reply(response, err)
 	})

@@ -90,7 +90,7 @@ func (c *Client) sampleGroupTime(groupID uint32) {
 		c.pauseChecks.recordRule(groupID, response.PauseCheckRule)
 		// A group without a range accepts any step of its voters' clocks.
 		if slices.ContainsFunc(c.Maps.Get().Routes, func(route *wire.Route) bool { return route.GroupId == groupID }) {
-			c.Router.Time.RecordSample(response.TimeMs, response.LatestTimeMs, sentAt, time.Now())
+			c.Router.Time.RecordSample(response.TimeMs, response.UncertainUntilMs, sentAt, time.Now())
 		}
 	})
 }
