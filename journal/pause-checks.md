@@ -65,6 +65,17 @@ So the survey became unconditional, and the leader's judgement of its spare vote
 - A survey that is over 250 ms old at the commit is repeated, as after a slow store.
 - `GetUptime` runs on the event loop. The time request of `CallAdmin`, which surveys used before, starts a goroutine.
 
+Two clusters of 3 control and 3 storage nodes, without and with the change, were loaded at once on 8 cores with plain HTTP puts of 1 KiB (`workloads/put-only.json`, 3 runs of 6 s per rate, steal 0.2%).
+
+| puts/s | server CPU per put before, in µs | after | p50 before, in ms | after |
+|---|---|---|---|---|
+| 100 | 6329, 5229, 5565 | 6908, 5637, 6107 | 4.6, 4.0, 4.1 | 4.7, 4.0, 4.1 |
+| 2,000 | 559, 606, 650 | 628, 568, 587 | 10.9, 11.1, 10.0 | 10.4, 12.9, 12.2 |
+| 10,000 | 226, 222, 201 | 233, 228, 206 | 34.8, 32.0, 25.7 | 35.8, 35.6, 27.4 |
+
+So a put costs 9% more without rounds and 3% more in full ones; at 2,000/s the noise hides the difference. Deletes were not measured.
+At first a full round left without its survey, which then followed the stores. Alternating runs of that version cost 0 to 13% at 10,000/s.
+
 ## What remains
 
 A pause of the gateway and of every node that answers equals no pause with one domain cut off. A pause that starts after the survey, includes the leader and causes no election delays the writes in flight, like SIGSTOP.

@@ -136,7 +136,8 @@ A later attempt to close that case built nothing. By reasoning, each design that
 | Each flush compares a sum of its table with that of the batches | It shortens 6 hours to one flush, but Pebble drops shadowed records in a flush, and the caches remain. |
 | The voters that confirm a get's term also return a hash of its heads | It is complete, and `lookUpDiverged` has the logic. Every get then costs a second lookup and waits for a follower's apply, and followers need the leader's cache. |
 
-So the case is fixable, at a price on every get, and stays open.
+So the case is fixable, at a price on every get, and stays open as `leader_serves_wrong_record`. A checksum in each head would make that script pass, because it changes a content type,
+but not one that changes a byte of the key. A checksum that the gateway computes has the same gap, and cannot cover the version or the expiry, which apply sets.
 
 ## The mechanism
 

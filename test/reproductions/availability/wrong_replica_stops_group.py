@@ -7,45 +7,14 @@ before the flush would. CERTKV_OMIT_TRIGGER=1 leaves the table intact. With --al
 --empty-voter it restarts on an empty directory after the scrub. With --wrong-leader the damaged replica leads.
 """
 import os
-import struct
 import sys
 import time
-import zlib
 
 from cluster import FIRST_INDEX_GROUP, Cluster, are_all_correct, assert_behavior, make_values, require_setup, run_scenario, wait_until
-from crc32c import compute_crc32c
+from wrong_records import MARKER, corrupt_marked_head
 
 IS_TRIGGER_OMITTED = os.environ.get("CERTKV_OMIT_TRIGGER") == "1"
-# No part of it repeats, so compression leaves it literal.
-MARKER = b"qzjx/wvkp-0"
-CORRUPT_MARKER = b"qzjx/wvkp-1"
-PAGE_BYTES = 4096
 OBSERVATION_SECONDS = 15
-
-
-def corrupt_table(path):
-    """Changes MARKER in a Pebble table and recomputes its checksums. Returns whether the table had MARKER."""
-    with open(path, "rb") as file:
-        data = bytearray(file.read())
-    if MARKER not in data:
-        return False
-    start, end, checksum = 0, 0, 0
-    while start <= data.rfind(MARKER):  # A block ends where the masked CRC-32C of its bytes follows.
-        checksum, end = compute_crc32c(data[end:end + 1], checksum), end + 1
-        require_setup(end < len(data), f"table={path} has no block that starts at offset={start}")
-        if data[end:end + 4] == mask_checksum(checksum):
-            block = data[start:end].replace(MARKER, CORRUPT_MARKER)
-            data[start:end + 4] = block + mask_checksum(compute_crc32c(block))
-            start, end, checksum = end + 4, end + 4, 0
-    pages = b"".join(struct.pack(">I", zlib.crc32(data[offset:offset + PAGE_BYTES])) for offset in range(0, len(data), PAGE_BYTES))
-    with open(path, "wb") as table_file, open(path.removesuffix(".sst") + ".crc", "wb") as checksums_file:
-        table_file.write(data)
-        checksums_file.write(struct.pack(">I", zlib.crc32(pages)) + pages)
-    return True
-
-
-def mask_checksum(checksum):
-    return struct.pack("<I", ((checksum >> 15 | checksum << 17) + 0xA282EAD8) & 0xFFFFFFFF)
 
 
 def get_leader(cluster):
@@ -59,15 +28,7 @@ def check_scenario(checks_writes=False):
         values = make_values("key", 20)
         cluster.client.load_values(values)
         wrong_name = min(set(cluster.control_names) - {get_leader(cluster)})
-        cluster.client.load_value("marked", "value", {"Content-Type": MARKER.decode()})
-        time.sleep(3)  # The follower applies the put.
-        cluster.stop_nodes(wrong_name)  # It flushes its store.
-        if not IS_TRIGGER_OMITTED:
-            corrupted_paths = list(filter(corrupt_table, cluster.find_index_files(wrong_name, "*.sst")))
-            require_setup(corrupted_paths, f"the tables of node={wrong_name} lack the marked head")
-        cluster.start_nodes(wrong_name)
-        time.sleep(3)  # Until then the status may describe the previous process.
-        cluster.require_healthy()
+        corrupt_marked_head(cluster, wrong_name, IS_TRIGGER_OMITTED)
         if "--wrong-leader" in sys.argv:
             cluster.elect_leader(FIRST_INDEX_GROUP, wrong_name)
         third_name = min(set(cluster.control_names) - {wrong_name, get_leader(cluster)})
