@@ -112,3 +112,13 @@ It found a third way: the library parses an HTML page as an empty listing, so a 
 Segments are not bound to their position or object, so encryption gives secrecy only. Values are still verified by their hashes.
 
 5,000 values with 395 MiB, to a directory, alternately, on a machine with a load of 150: a backup took 2.6, 2.1 and 1.9 s without and 3.0, 3.0 and 2.6 s with encryption; a verification 1.0, 1.0 and 0.8 s against 1.6, 1.7 and 1.5 s.
+
+**Unexplained:** `backup verify` once failed on a damaged encrypted repository after the backup that should have repaired it, and its message was not kept. Reading the code found no cause, and it has not recurred:
+
+| attempt | cases |
+|---|--:|
+| the manifest cut to each length around its age header, in one process | 300 |
+| a bit flip or truncation at a random offset of a random object, with values of random sizes; then verify, backup, verify, prune, verify | 3,000 |
+| the same steps and a restore with the command line on a real cluster, for four kinds of damage of each object | 640 |
+
+Damage of `certkv-repository` is not counted: every command then fails, and names the remedy.

@@ -50,3 +50,12 @@ Wrong guesses, both found by `upgrade_skips_a_release` on real processes:
   So 33871786 is refused too while the map has a node of level 1.
 
 What remains: a map of 33871786 also stays below level 2 while a control node of the genesis has never started. Ranges that its leader moves then, like those moved before level 2, do not end older deadlines.
+
+## The check of the upgrade from 33871786
+
+- **A move had no rate limit in a mixed cluster.** The pause had moved from the driver to the source's leader, which may be old. Restoring the driver's 8 ms per chunk would not restore the rate, because chunks now overlap.
+  Turning the overlap off below level 3 would have left it untested, since most tests of moves have no level. So the driver gives each step at least 50 µs per key there.
+- **The upgrade test moved only half of the tenants,** so that the feeds of the others kept their cursors through the migration. That is now a third case, and both orders of roles move all tenants again.
+  In one run of each case, the scrub at level 3 began with about 3,000 unmigrated keys. The test logs that count and does not require it, because an idle machine converts them in 2 s.
+- **Twelve calls of level 3** go to every gateway before each node's upgrade. All were refused, except that a gateway of 33871786 ignores `requests=true` and answers with the plain usage. The Go client returned a nil pointer for that, and now fails.
+- **Earlier releases on real processes** (`data_and_go_client_of_each_release`, `command_line_of_other_release`): killed clusters of 33f4980, 77eb4b2 and 33871786, the backups of the last two, and the Go clients and command lines of all three needed no fix.
