@@ -1442,6 +1442,7 @@ components:
         version: {type: string}
         written_at: {type: integer, format: int64, nullable: true, description: "Unix seconds, rounded up. null if it precedes complete_since."}
         written_at_ms: {type: integer, format: int64, nullable: true, description: Unix milliseconds.}
+        latest_written_at_ms: {type: integer, format: int64, description: "Only if the cluster's time was uncertain: the write happened between written_at_ms and this."}
         is_deleted: {type: boolean, description: "A delete, or the removal of an expired key."}
         size: {type: integer}
         hash: {type: string, nullable: true}

@@ -15,6 +15,8 @@ type KeyVersion struct {
 	Version uint64 `json:"version,string"`
 	// WrittenAtMs is in Unix milliseconds, or 0 for a version from before the history.
 	WrittenAtMs int64 `json:"written_at_ms,omitempty"`
+	// LatestWrittenAtMs is 0 unless the cluster's time was uncertain. The write then happened between WrittenAtMs and this.
+	LatestWrittenAtMs int64 `json:"latest_written_at_ms,omitempty"`
 	// IsDeleted marks a delete, or the removal of an expired key. The other fields mean the same as in Entry.
 	IsDeleted bool   `json:"is_deleted"`
 	Size      int64  `json:"size"`

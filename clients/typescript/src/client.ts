@@ -37,7 +37,7 @@ interface ListPageJson<Metadata> {
 }
 
 interface VersionPageJson {
-  versions: { version: string; hash: string | null; size: number; expires_at: number | null; is_deleted: boolean; written_at_ms: number | null }[];
+  versions: { version: string; hash: string | null; size: number; expires_at: number | null; is_deleted: boolean; written_at_ms: number | null; latest_written_at_ms?: number }[];
   cursor: string | null;
 }
 
@@ -233,8 +233,9 @@ export class Client {
   /** Yields the history of the key, newest first. */
   async *listVersions(key: string, options: RequestOptions = {}): AsyncGenerator<KeyVersion, void> {
     for await (const page of this.#getPages<VersionPageJson>("/v1/versions", { key }, options)) {
-      for (const { version, hash, size, expires_at, is_deleted, written_at_ms } of page.versions) {
-        yield { version, hash, size, expiresAt: parseExpiry(expires_at), isDeleted: is_deleted, writtenAt: written_at_ms === null ? null : new Date(written_at_ms) };
+      for (const { version, hash, size, expires_at, is_deleted, written_at_ms, latest_written_at_ms } of page.versions) {
+        const latestWrittenAt = latest_written_at_ms === undefined ? null : new Date(latest_written_at_ms);
+        yield { version, hash, size, expiresAt: parseExpiry(expires_at), isDeleted: is_deleted, writtenAt: written_at_ms === null ? null : new Date(written_at_ms), latestWrittenAt };
       }
     }
   }

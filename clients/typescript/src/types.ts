@@ -237,6 +237,8 @@ export interface KeyVersion extends Omit<PutResult, "hash"> {
   hash: string | null;
   /** Null for the version that the key had when its history began. */
   writtenAt: Date | null;
+  /** Null unless the cluster's time was uncertain. The write then happened between `writtenAt` and this. */
+  latestWrittenAt: Date | null;
 }
 
 /** A conflict leaves a key that another writer has changed during the revert. */

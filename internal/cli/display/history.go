@@ -15,16 +15,20 @@ func WriteVersions(output io.Writer, versions iter.Seq2[client.KeyVersion, error
 	if isJSON {
 		return writeJSONArray(output, "versions", versions, limit)
 	}
-	const rowFormat = "%12v  %-24s  %10v\n"
-	return writeRows(output, fmt.Sprintf(rowFormat, "VERSION", "WRITTEN", "SIZE"), versions, limit, func(output io.Writer, version client.KeyVersion) error {
+	const rowFormat = "%12v  %-24s  %10v%s\n"
+	return writeRows(output, fmt.Sprintf(rowFormat, "VERSION", "WRITTEN", "SIZE", ""), versions, limit, func(output io.Writer, version client.KeyVersion) error {
 		writtenAt, size := "before the history", any(version.Size)
 		if version.WrittenAtMs != 0 {
-			writtenAt = time.UnixMilli(version.WrittenAtMs).UTC().Format("2006-01-02T15:04:05.000Z")
+			writtenAt = formatTimeMs(version.WrittenAtMs)
+		}
+		remark := ""
+		if version.LatestWrittenAtMs != 0 {
+			remark = "  uncertain time: up to " + formatTimeMs(version.LatestWrittenAtMs)
 		}
 		if version.IsDeleted {
 			size = "deleted"
 		}
-		_, err := fmt.Fprintf(output, rowFormat, version.Version, writtenAt, size)
+		_, err := fmt.Fprintf(output, rowFormat, version.Version, writtenAt, size, remark)
 		return err
 	})
 }
@@ -46,4 +50,8 @@ func AddRevert(table *Table, revert *Revert) {
 	}
 	table.AddRow("restored keys", revert.RestoredCount)
 	table.AddRow("deleted keys", revert.DeletedCount)
+}
+
+func formatTimeMs(unixMs int64) string {
+	return time.UnixMilli(unixMs).UTC().Format("2006-01-02T15:04:05.000Z")
 }

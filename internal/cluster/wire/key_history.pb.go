@@ -675,11 +675,13 @@ type KeyVersion struct {
 	// 0 for a version from before complete_since_ms.
 	WrittenAtMs int64 `protobuf:"varint,2,opt,name=written_at_ms,json=writtenAtMs,proto3" json:"written_at_ms,omitempty"`
 	// Empty for a delete, or the removal of an expired key.
-	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	Size          uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	ExpiresAtMs   int64  `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hash        []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Size        uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	ExpiresAtMs int64  `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Unless it is 0, the time was uncertain, and the write happened between written_at_ms and this.
+	LatestWrittenAtMs int64 `protobuf:"varint,6,opt,name=latest_written_at_ms,json=latestWrittenAtMs,proto3" json:"latest_written_at_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *KeyVersion) Reset() {
@@ -747,6 +749,13 @@ func (x *KeyVersion) GetExpiresAtMs() int64 {
 	return 0
 }
 
+func (x *KeyVersion) GetLatestWrittenAtMs() int64 {
+	if x != nil {
+		return x.LatestWrittenAtMs
+	}
+	return 0
+}
+
 var File_internal_cluster_wire_key_history_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_wire_key_history_proto_rawDesc = "" +
@@ -801,14 +810,15 @@ const file_internal_cluster_wire_key_history_proto_rawDesc = "" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12*\n" +
 	"\x11complete_since_ms\x18\x05 \x01(\x03R\x0fcompleteSinceMs\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x06 \x01(\x03R\telapsedMs\"\x96\x01\n" +
+	"elapsed_ms\x18\x06 \x01(\x03R\telapsedMs\"\xc7\x01\n" +
 	"\n" +
 	"KeyVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\"\n" +
 	"\rwritten_at_ms\x18\x02 \x01(\x03R\vwrittenAtMs\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\rR\x04size\x12\"\n" +
-	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMsB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
+	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12/\n" +
+	"\x14latest_written_at_ms\x18\x06 \x01(\x03R\x11latestWrittenAtMsB1Z/github.com/corvane/certkv/internal/cluster/wireb\x06proto3"
 
 var (
 	file_internal_cluster_wire_key_history_proto_rawDescOnce sync.Once

@@ -262,6 +262,7 @@ func (m *KeyVersion) CloneVT() *KeyVersion {
 	r.WrittenAtMs = m.WrittenAtMs
 	r.Size = m.Size
 	r.ExpiresAtMs = m.ExpiresAtMs
+	r.LatestWrittenAtMs = m.LatestWrittenAtMs
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -631,6 +632,9 @@ func (this *KeyVersion) EqualVT(that *KeyVersion) bool {
 		return false
 	}
 	if this.ExpiresAtMs != that.ExpiresAtMs {
+		return false
+	}
+	if this.LatestWrittenAtMs != that.LatestWrittenAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1240,6 +1244,11 @@ func (m *KeyVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestWrittenAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestWrittenAtMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ExpiresAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
 		i--
@@ -1519,6 +1528,9 @@ func (m *KeyVersion) SizeVT() (n int) {
 	}
 	if m.ExpiresAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
+	}
+	if m.LatestWrittenAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestWrittenAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3148,6 +3160,25 @@ func (m *KeyVersion) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiresAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestWrittenAtMs", wireType)
+			}
+			m.LatestWrittenAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestWrittenAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4783,6 +4814,25 @@ func (m *KeyVersion) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiresAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestWrittenAtMs", wireType)
+			}
+			m.LatestWrittenAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestWrittenAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

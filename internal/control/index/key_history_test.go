@@ -327,6 +327,10 @@ func TestChangeAtAnUncertainTimeHidesOnlyThatTime(t *testing.T) {
 		h.requireValueAsOf(groupID, "key", beforeMs, "good")
 		require.NotZero(t, h.readAsOf(groupID, "key", beforeMs+(30*time.Minute).Milliseconds()).Refusal.GetUncertainSinceMs())
 		h.requireValueAsOf(groupID, "key", afterMs, "bad")
+		versions := h.listVersions(groupID, "key", 1)
+		require.Less(t, versions[0].WrittenAtMs, beforeMs+time.Minute.Milliseconds())
+		require.Greater(t, versions[0].LatestWrittenAtMs, beforeMs+time.Hour.Milliseconds())
+		require.Zero(t, versions[1].LatestWrittenAtMs)
 	}
 	requireAnswers(firstGroup)
 	h.beginMove(1, firstGroup, secondGroup, "", "m").finish()

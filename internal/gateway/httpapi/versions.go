@@ -47,6 +47,9 @@ func appendVersion(page []byte, version *wire.KeyVersion) []byte {
 	if version.WrittenAtMs == 0 {
 		return append(page, `,"written_at":null,"written_at_ms":null}`...)
 	}
+	if version.LatestWrittenAtMs != 0 {
+		page = strconv.AppendInt(append(page, `,"latest_written_at_ms":`...), version.LatestWrittenAtMs, 10)
+	}
 	page = strconv.AppendInt(append(page, `,"written_at":`...), limits.ConvertExpiry(version.WrittenAtMs), 10)
 	return append(strconv.AppendInt(append(page, `,"written_at_ms":`...), version.WrittenAtMs, 10), '}')
 }

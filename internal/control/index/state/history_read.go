@@ -50,7 +50,7 @@ func (s *Snapshot) ReadHistory(request *wire.ReadHistoryRequest, clock clocks.Re
 		return response, err
 	}
 	if request.AsOfMs == 0 {
-		return response, s.listVersions(request, response)
+		return response, s.listVersions(request, span, response)
 	}
 	return response, s.scanPastHeads(span, request.AsOfMs, false, func(_, head []byte) bool {
 		response.Head = bytes.Clone(head)
@@ -59,7 +59,11 @@ func (s *Snapshot) ReadHistory(request *wire.ReadHistoryRequest, clock clocks.Re
 }
 
 // listVersions walks back from the current head. Each record has the time of one version, and the head of the one before.
-func (s *Snapshot) listVersions(request *wire.ReadHistoryRequest, response *wire.ReadHistoryResponse) error {
+func (s *Snapshot) listVersions(request *wire.ReadHistoryRequest, span *wire.Span, response *wire.ReadHistoryResponse) error {
+	history, err := s.readHistory(store.GetTenantID(request.Key))
+	if err != nil {
+		return err
+	}
 	heads := make([][]byte, 1)
 	if err := s.readHeads([][]byte{request.Key}, heads, []int{0}); err != nil {
 		return err
@@ -77,6 +81,7 @@ func (s *Snapshot) listVersions(request *wire.ReadHistoryRequest, response *wire
 			summary := store.ParseHeadSummary(head)
 			response.Versions = append(response.Versions, &wire.KeyVersion{
 				Version: version, WrittenAtMs: writtenAtMs, Hash: bytes.Clone(summary.Hash), Size: summary.Size, ExpiresAtMs: summary.ExpiresAtMs,
+				LatestWrittenAtMs: findUncertainInterval(history, span, writtenAtMs).GetEndMs(),
 			})
 		}
 		return !response.HasMore
