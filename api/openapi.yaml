@@ -1784,6 +1784,7 @@ components:
       properties:
         epoch_floor: {type: integer, format: int64}
         missing_body_count: {type: integer, format: int64}
+        collected_floor: {type: integer, format: int64, description: "Once it has reached the epoch_floor of a reconciliation, all that was garbage at its start is deleted. It is 0 below feature level 3."}
         skipped_nodes: {type: array, items: {type: string}}
     DrainRequest:
       type: object

@@ -23,3 +23,15 @@ The keys count as removed when the usage is complete and 0, and no range move ov
 - Tombstones hold only serial numbers. A wrong id whose low bits are those of another purged tenant looks like a repetition, so the command then says that it started no purge.
 - The later of two deleted tenants with one name cannot be purged first. The first version allowed it, and a repeated script then purged the other one too.
 - The request is in neither the simulation nor the recorded fault tests, and no test runs it during a range move.
+
+## `--wait` returned while copies remained
+
+In 6 of 49 purges at peak load, one storage node still had a body when the command succeeded. A pass counts as complete although it skips bodies that a download holds, and whole shards whose base pin has reached its floor.
+
+| option | verdict |
+|---|---|
+| Count such a pass as incomplete | One slow download would block a repair. |
+| Require one reconciliation that skips nothing anywhere | Any tenant's download of an overwritten value would fail it. |
+| **Report `is_collected` for each pass, and keep its highest floor per member** | Each member needs one clean pass since the first fence, not all of them at once. |
+
+The client repeats the reconciliation up to 5 times, and then fails instead of claiming success.

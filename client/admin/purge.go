@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -33,7 +34,7 @@ func (c *Client) GetPurge(ctx context.Context, tenantID string) (*Purge, error) 
 }
 
 // WaitUntilPurged returns once a started purge has removed the tenant's keys, and a reconciliation has collected its bodies.
-// It returns client.ErrConflict if collection is paused, and client.ErrUnavailable if a storage node that is down keeps bodies.
+// It returns client.ErrConflict if collection is paused, and client.ErrUnavailable if a storage node may keep bodies.
 func (c *Client) WaitUntilPurged(ctx context.Context, tenantID string) error {
 	for {
 		areKeysRemoved, err := c.checkPurge(ctx, tenantID)
@@ -49,16 +50,31 @@ func (c *Client) WaitUntilPurged(ctx context.Context, tenantID string) error {
 			return ctx.Err()
 		}
 	}
-	result, err := c.Reconcile(ctx)
-	if err != nil {
-		return err
+	return c.collectBodies(ctx, tenantID)
+}
+
+// collectBodies repeats the reconciliation, because a download or a merged pin makes a node keep garbage for a while.
+func (c *Client) collectBodies(ctx context.Context, tenantID string) error {
+	const maxReconciliationCount = 5
+	var firstFloor uint64
+	for range maxReconciliationCount {
+		result, err := c.Reconcile(ctx)
+		if err != nil {
+			return err
+		}
+		if len(result.SkippedNodes) > 0 {
+			return fmt.Errorf("%w: the keys of tenant %s are removed, but the storage nodes %v are down and keep its bodies; repeat this when they run",
+				client.ErrUnavailable, tenantID, result.SkippedNodes)
+		}
+		if _, err = c.checkPurge(ctx, tenantID); err != nil { // A reconciliation also completes while collection is paused.
+			return err
+		}
+		if firstFloor = cmp.Or(firstFloor, result.EpochFloor); result.CollectedFloor >= firstFloor {
+			return nil
+		}
 	}
-	if len(result.SkippedNodes) > 0 {
-		return fmt.Errorf("%w: the keys of tenant %s are removed, but the storage nodes %v are down and keep its bodies; repeat this when they run",
-			client.ErrUnavailable, tenantID, result.SkippedNodes)
-	}
-	_, err = c.checkPurge(ctx, tenantID) // A reconciliation also completes while collection is paused.
-	return err
+	return fmt.Errorf("%w: the keys of tenant %s are removed, but after %d reconciliations, downloads in progress or heavy writes may still keep some of its bodies; repeat this later",
+		client.ErrUnavailable, tenantID, maxReconciliationCount)
 }
 
 func (c *Client) checkPurge(ctx context.Context, tenantID string) (areKeysRemoved bool, err error) {

@@ -339,6 +339,9 @@ type MissingKey struct {
 type ReconcileResult struct {
 	EpochFloor       uint64 `json:"epoch_floor"`
 	MissingBodyCount uint64 `json:"missing_body_count"`
+	// Once CollectedFloor has reached the EpochFloor of a reconciliation, all that was garbage at its start is deleted.
+	// A download in progress, or very many puts, can postpone that. It is 0 below feature level 3.
+	CollectedFloor uint64 `json:"collected_floor"`
 	// SkippedNodes lists the members that were not up, and so took no part.
 	SkippedNodes []string `json:"skipped_nodes"`
 }

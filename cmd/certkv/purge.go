@@ -13,6 +13,8 @@ func newTenantPurgeCommand() *cobra.Command {
 		switch {
 		case err != nil:
 			return err
+		case purge.TenantName == "" && isWait:
+			return call.confirm(nil, "An earlier purge has ended: its keys are removed and its values collected. This command started no purge, because no tenant has the id %s; if you expected one, see `certkv tenant list`.", tenantID)
 		case purge.TenantName == "": // A tombstone has only a part of the id.
 			return call.confirm(nil, "No tenant has the id %s, so this command started no purge. Either an earlier one did, or the id is wrong: see `certkv tenant list`.", tenantID)
 		case isWait:

@@ -143,6 +143,12 @@ func (l *leader) ListGatewayStats() []*wire.GatewayStats {
 	return l.scheduler.ListGatewayStats()
 }
 
+func (l *leader) GetCollectedFloor() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.scheduler.GetCollectedFloor()
+}
+
 func (l *leader) CheckRemoval(nodeID uint32) scheduler.RemovalCheck {
 	return callScheduler(l, func(s *scheduler.Scheduler, state *root.State, now time.Time) scheduler.RemovalCheck {
 		return s.CheckRemoval(state, nodeID, now)

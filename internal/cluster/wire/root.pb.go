@@ -210,7 +210,9 @@ type ReconcileReport struct {
 	// The sources that answered every fetch, and so lack the missing bodies too. Any other source may hold them.
 	AnsweredNodeIds []uint32 `protobuf:"varint,6,rep,packed,name=answered_node_ids,json=answeredNodeIds,proto3" json:"answered_node_ids,omitempty"`
 	// If not 0, the pass had this ReconcileOrder.recent_floor, and the node has every body of it. It is not done(F).
-	RecentFloor   uint64 `protobuf:"varint,7,opt,name=recent_floor,json=recentFloor,proto3" json:"recent_floor,omitempty"`
+	RecentFloor uint64 `protobuf:"varint,7,opt,name=recent_floor,json=recentFloor,proto3" json:"recent_floor,omitempty"`
+	// From feature level 3 on: the node has deleted every unlisted copy, except those that a put has pinned at F or later.
+	IsCollected   bool `protobuf:"varint,8,opt,name=is_collected,json=isCollected,proto3" json:"is_collected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +294,13 @@ func (x *ReconcileReport) GetRecentFloor() uint64 {
 		return x.RecentFloor
 	}
 	return 0
+}
+
+func (x *ReconcileReport) GetIsCollected() bool {
+	if x != nil {
+		return x.IsCollected
+	}
+	return false
 }
 
 type StorageStats struct {
@@ -1594,7 +1603,7 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\x10RegisterResponse\x12)\n" +
 	"\x10registered_epoch\x18\x01 \x01(\x04R\x0fregisteredEpoch\x12\x1f\n" +
 	"\vis_outdated\x18F \x01(\bR\n" +
-	"isOutdated\"\x8f\x02\n" +
+	"isOutdated\"\xb2\x02\n" +
 	"\x0fReconcileReport\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12\x1f\n" +
 	"\vepoch_floor\x18\x02 \x01(\x04R\n" +
@@ -1604,7 +1613,8 @@ const file_internal_cluster_wire_root_proto_rawDesc = "" +
 	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\x12.\n" +
 	"\x13missing_storage_ids\x18\x05 \x01(\fR\x11missingStorageIds\x12*\n" +
 	"\x11answered_node_ids\x18\x06 \x03(\rR\x0fansweredNodeIds\x12!\n" +
-	"\frecent_floor\x18\a \x01(\x04R\vrecentFloor\"\xd7\x03\n" +
+	"\frecent_floor\x18\a \x01(\x04R\vrecentFloor\x12!\n" +
+	"\fis_collected\x18\b \x01(\bR\visCollected\"\xd7\x03\n" +
 	"\fStorageStats\x12\x1d\n" +
 	"\n" +
 	"body_count\x18\x01 \x01(\x04R\tbodyCount\x12\x1d\n" +

@@ -79,6 +79,7 @@ func (m *ReconcileReport) CloneVT() *ReconcileReport {
 	r.IsComplete = m.IsComplete
 	r.MissingCount = m.MissingCount
 	r.RecentFloor = m.RecentFloor
+	r.IsCollected = m.IsCollected
 	if rhs := m.MissingStorageIds; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -638,6 +639,9 @@ func (this *ReconcileReport) EqualVT(that *ReconcileReport) bool {
 		}
 	}
 	if this.RecentFloor != that.RecentFloor {
+		return false
+	}
+	if this.IsCollected != that.IsCollected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1514,6 +1518,16 @@ func (m *ReconcileReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCollected {
+		i--
+		if m.IsCollected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.RecentFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentFloor))
@@ -2934,6 +2948,9 @@ func (m *ReconcileReport) SizeVT() (n int) {
 	if m.RecentFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecentFloor))
 	}
+	if m.IsCollected {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4068,6 +4085,26 @@ func (m *ReconcileReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCollected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCollected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8155,6 +8192,26 @@ func (m *ReconcileReport) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCollected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCollected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

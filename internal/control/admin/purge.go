@@ -42,7 +42,7 @@ func startPurge(c *call) (int, any, error) {
 	if tenant.GetState() == wire.TenantState_TENANT_STATE_DELETED {
 		for _, other := range c.state.Tenants.ListMonitored() {
 			if other.Name == tenant.Name && other.State == tenant.State && other.Id != tenantID && other.DeletedAtMs < tenant.DeletedAtMs {
-				return 0, nil, root.Refuse(root.ReasonConflict, "the name %q would then select the tenant %016x, which was deleted earlier; purge or restore that one first", tenant.Name, other.Id)
+				return 0, nil, root.Refuse(root.ReasonConflict, "the name %q would then select the tenant %016x, which was deleted earlier; purge that one first, or restore it, for which no active tenant may have the name", tenant.Name, other.Id)
 			}
 		}
 		c.waitForConfirmation() // The state machine refuses the purge until a new leader's history is confirmed.

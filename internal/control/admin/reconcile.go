@@ -135,8 +135,8 @@ func reconcileAll(c *call) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	status := c.leader.BuildStatus()
-	result := api.ReconcileResult{EpochFloor: floor, MissingBodyCount: status.MissingBodyCount, SkippedNodes: []string{}}
+	collectedFloor, status := c.leader.GetCollectedFloor(), c.leader.BuildStatus()
+	result := api.ReconcileResult{EpochFloor: floor, CollectedFloor: collectedFloor, MissingBodyCount: status.MissingBodyCount, SkippedNodes: []string{}}
 	for _, node := range status.Nodes {
 		if node.PlacementGroupCount > 0 && (node.State == api.NodeSuspect || node.State == api.NodeDead) {
 			result.SkippedNodes = append(result.SkippedNodes, node.Name)

@@ -47,8 +47,9 @@ type Leader interface {
 	WaitForWitnesses()
 	// GetRemainingTime returns how long the gateway still waits for the response.
 	GetRemainingTime() time.Duration
-	// BuildStatus, ListGatewayStats, ListLosses and CheckRemoval are those of the scheduler.
+	// BuildStatus, GetCollectedFloor, ListGatewayStats, ListLosses and CheckRemoval are those of the scheduler.
 	BuildStatus() *api.Status
+	GetCollectedFloor() uint64
 	ListGatewayStats() []*wire.GatewayStats
 	ListLosses(maxBytes int) scheduler.Losses
 	CheckRemoval(nodeID uint32) scheduler.RemovalCheck

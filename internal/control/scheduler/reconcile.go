@@ -13,8 +13,9 @@ const maxOrders = 4096
 
 // passResult has the highest floors with which a node finished a pass over a complete list.
 type passResult struct {
-	complete uint64 // perhaps with missing bodies
-	done     uint64
+	complete  uint64 // perhaps with missing bodies
+	done      uint64
+	collected uint64 // and no garbage was left
 	// requested is the floor that a removal waits for, and lossEpoch follows the node's last known loss of a copy.
 	requested, lossEpoch uint64
 	// recentFenceEpoch identifies the last recent pass that the node has finished.
@@ -39,6 +40,9 @@ func (s *Scheduler) observeReport(node *observedNode, report *wire.ReconcileRepo
 		result := node.completedFloors[index]
 		if report.IsComplete {
 			result.complete = max(result.complete, report.EpochFloor)
+		}
+		if report.IsCollected {
+			result.collected = max(result.collected, report.EpochFloor)
 		}
 		if report.MissingCount == 0 {
 			result.done = max(result.done, report.EpochFloor)
@@ -175,6 +179,19 @@ func (s *Scheduler) RequestPass(floor uint64) {
 // IsPassComplete reports whether every member has finished the pass of RequestPass(floor). It does not
 // wait for members that are in maintenance, or are lost and have no replacement.
 func (s *Scheduler) IsPassComplete(floor uint64) bool { return s.completedPassFloor >= floor }
+
+// GetCollectedFloor returns the highest floor with which every member that is up has deleted all its garbage.
+func (s *Scheduler) GetCollectedFloor() uint64 {
+	floor := s.state.Map.EpochFloor
+	for _, node := range s.nodes {
+		for _, member := range node.memberships {
+			if node.isUp() {
+				floor = min(floor, node.completedFloors[member.index].collected)
+			}
+		}
+	}
+	return floor
+}
 
 func (s *Scheduler) checkPass() {
 	if s.completedPassFloor >= s.passFloor {

@@ -107,33 +107,38 @@ func (t *Table) RaiseAll(epoch uint64) {
 
 // DeleteUnpinned passes to deleteBodies, in batches, the ids that are neither held nor pinned at minEpoch or later.
 // deleteBodies runs under the lock that Raise takes, and its error ends the call. ids should be sorted.
-func (t *Table) DeleteUnpinned(ids []body.StorageID, minEpoch uint64, deleteBodies func([]body.StorageID) error) error {
-	for len(ids) > 0 {
+// isPostponed reports that a hold or a base pin has kept a body, which may be garbage.
+func (t *Table) DeleteUnpinned(ids []body.StorageID, minEpoch uint64, deleteBodies func([]body.StorageID) error) (isPostponed bool, err error) {
+	for len(ids) > 0 && err == nil {
 		count := 1
 		for count < min(len(ids), deleteBatchSize) && ids[count][0] == ids[0][0] {
 			count++
 		}
-		if err := t.shards[ids[0][0]].deleteUnpinned(ids[:count], minEpoch, deleteBodies); err != nil {
-			return err
-		}
-		ids = ids[count:]
+		var isBatchPostponed bool
+		isBatchPostponed, err = t.shards[ids[0][0]].deleteUnpinned(ids[:count], minEpoch, deleteBodies)
+		ids, isPostponed = ids[count:], isPostponed || isBatchPostponed
 	}
-	return nil
+	return isPostponed, err
 }
 
-func (s *shard) deleteUnpinned(ids []body.StorageID, minEpoch uint64, deleteBodies func([]body.StorageID) error) error {
+func (s *shard) deleteUnpinned(ids []body.StorageID, minEpoch uint64, deleteBodies func([]body.StorageID) error) (isPostponed bool, err error) {
 	unpinned := make([]body.StorageID, 0, len(ids))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range ids {
-		if s.getEpoch(&id) < minEpoch && !s.holds.contains(id) {
+		switch {
+		case s.getEpoch(&id) >= minEpoch:
+			isPostponed = isPostponed || s.baseEpoch >= minEpoch
+		case s.holds.contains(id):
+			isPostponed = true
+		default:
 			unpinned = append(unpinned, id)
 		}
 	}
 	if len(unpinned) == 0 {
-		return nil
+		return isPostponed, nil
 	}
-	return deleteBodies(unpinned)
+	return isPostponed, deleteBodies(unpinned)
 }
 
 // CountPins returns the number of pins that have not been merged.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +18,7 @@ func newHash(number int) (id body.StorageID) {
 }
 
 func isDeletable(table *Table, id body.StorageID, minEpoch uint64) (isDeleted bool) {
-	_ = table.DeleteUnpinned([]body.StorageID{id}, minEpoch, func([]body.StorageID) error {
+	_, _ = table.DeleteUnpinned([]body.StorageID{id}, minEpoch, func([]body.StorageID) error {
 		isDeleted = true
 		return nil
 	})
@@ -76,9 +77,22 @@ func TestDeleteUnpinnedChecksEachHashInItsOwnShard(t *testing.T) {
 			expected = append(expected, id)
 		}
 	}
-	require.NoError(t, table.DeleteUnpinned(ids, 2, func(unpinned []body.StorageID) error {
+	isPostponed, err := table.DeleteUnpinned(ids, 2, func(unpinned []body.StorageID) error {
 		deleted = append(deleted, unpinned...)
 		return nil
-	}))
+	})
+	require.NoError(t, err)
+	require.False(t, isPostponed)
 	require.Equal(t, expected, deleted)
+}
+
+func TestHoldOrBasePinPostponesADeletion(t *testing.T) {
+	held, merged, id := &Table{}, &Table{}, newHash(1)
+	held.Hold(id, 1, time.Hour)
+	merged.RaiseAll(1)
+	for _, table := range []*Table{held, merged} {
+		isPostponed, err := table.DeleteUnpinned([]body.StorageID{id}, 1, nil)
+		require.NoError(t, err)
+		require.True(t, isPostponed)
+	}
 }

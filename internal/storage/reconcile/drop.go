@@ -75,7 +75,7 @@ func (r *Reconciler) dropCopies(ctx context.Context, prefix body.Prefix, holding
 		r.config.Logger.Debug("cannot confirm a drop", "error", err)
 	} else {
 		// A later map may make the node a member again. The puts that it then accepts have later epochs.
-		err = r.deleteUnpinned(ids, current.Epoch+1)
+		_, err = r.deleteUnpinned(ids, current.Epoch+1)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

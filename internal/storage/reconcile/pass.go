@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane/certkv/internal/cluster/body"
+	"github.com/corvane/certkv/internal/cluster/release"
 	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
@@ -33,7 +34,9 @@ type pass struct {
 	listedFloor uint64
 	// isComplete: two lists were complete, and each listed body is fsynced here, in missing or unresolved, or no longer referenced.
 	isComplete bool
-	missing    []reference
+	// isCollected is that of wire.ReconcileReport.
+	isCollected bool
+	missing     []reference
 	// unresolved has the fingerprints whose bodies the pass has yet to identify. listedCount is that of the first list.
 	unresolved  fingerprintSet
 	listedCount int
@@ -63,7 +66,7 @@ func (p *pass) buildReport() *wire.ReconcileReport {
 	return &wire.ReconcileReport{
 		Prefix: p.order.prefix.Encode(), EpochFloor: p.epochFloor, IsComplete: p.isComplete,
 		MissingCount: uint32(p.countMissing()), MissingStorageIds: concatenateIDs(named[:min(len(named), maxReportedIDs)]),
-		AnsweredNodeIds: p.answeredSources, RecentFloor: p.recentFloor,
+		AnsweredNodeIds: p.answeredSources, RecentFloor: p.recentFloor, IsCollected: p.isCollected,
 	}
 }
 
@@ -236,14 +239,15 @@ func (r *Reconciler) deleteUnlisted(current *pass, list *referenceList, epochFlo
 		return list.hasBody(id, fingerprints)
 	})
 	work.Pause()
-	err := r.deleteUnpinned(unlisted, epochFloor)
+	isPostponed, err := r.deleteUnpinned(unlisted, epochFloor)
+	current.isCollected = err == nil && !isPostponed && r.config.GetMap().HasFeatureLevel(release.FeatureLevel3)
 	return err == nil || errors.Is(err, errCollectionPaused)
 }
 
 // deleteUnpinned is the only path on which the node deletes an intact copy.
-func (r *Reconciler) deleteUnpinned(ids []body.StorageID, minEpoch uint64) error {
+func (r *Reconciler) deleteUnpinned(ids []body.StorageID, minEpoch uint64) (isPostponed bool, err error) {
 	if err := r.RecordHistory(); err != nil {
-		return err
+		return false, err
 	}
 	return r.config.Pins.DeleteUnpinned(ids, minEpoch, func(unpinned []body.StorageID) error {
 		if r.config.GetMap().Settings.GetIsCollectionPaused() {
