@@ -1511,7 +1511,7 @@ components:
             required: [name, refusal_counts]
             properties:
               name: {type: string}
-              refusal_counts: {type: object, additionalProperties: {type: integer, format: int64}, description: "By HTTP status, from 400 on, except 404 and 412."}
+              refusal_counts: {type: object, additionalProperties: {type: integer, format: int64}, description: "By HTTP status, from 400 on, except 404, 412 and deadline_required."}
         hot_keys:
           type: array
           description: The 15 most requested keys of the last minute, up to 3 of a tenant.

@@ -3,7 +3,7 @@ package admin
 // RefusedTenant is an element of Status.RefusedTenants.
 type RefusedTenant struct {
 	Name string `json:"name"`
-	// RefusalCounts is by HTTP status. 404 and 412 are answers, not refusals.
+	// RefusalCounts is by HTTP status. 404, 412 and deadline_required are answers, not refusals.
 	RefusalCounts map[uint32]uint64 `json:"refusal_counts"`
 }
 

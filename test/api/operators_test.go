@@ -142,12 +142,13 @@ func TestStatusShowsRefusalsAndHidesHotKeysFromMonitoringTokens(t *testing.T) {
 	const requestCount = 1000 // more than any other test sends for one key
 	n := createNamespace(t)
 	for range requestCount {
-		requireStatus(t, 409, newRequest(t, n.Token, "PUT", "/v1/keys/secret-name", "v", "X-Write-Deadline", "none"))
+		requireStatus(t, 400, newRequest(t, n.Token, "PUT", "/v1/keys/secret-name", "v", "X-Write-Deadline", "invalid"))
 	}
+	requireStatus(t, 409, newRequest(t, n.Token, "PUT", "/v1/keys/absent", "v", "X-Write-Deadline", "none"))
 	requireStatus(t, 404, newRequest(t, n.Token, "GET", "/v1/keys/absent", ""))
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		status := decodeJSON[admin.Status](t, callAdmin(t, 200, "GET", "/status", ""))
-		assert.Contains(collect, status.RefusedTenants, admin.RefusedTenant{Name: n.Name, RefusalCounts: map[uint32]uint64{409: requestCount}})
+		assert.Contains(collect, status.RefusedTenants, admin.RefusedTenant{Name: n.Name, RefusalCounts: map[uint32]uint64{400: requestCount}})
 		assert.True(collect, slices.ContainsFunc(status.HotKeys, func(key admin.HotKey) bool { return key.Tenant == n.Name && key.Key == "secret-name" }))
 	}, waitTimeout, pollInterval)
 

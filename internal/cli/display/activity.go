@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,10 +30,6 @@ func addHotKeys(table *Table, keys []admin.HotKey) {
 		table.AddRow("HOT KEYS (1 MIN)", "REQUESTS", "KEY")
 	}
 	for _, key := range keys {
-		name := "(needs an admin token)"
-		if key.Key != "" {
-			name = fmt.Sprintf("%q", key.Key)
-		}
-		table.AddRow(key.Tenant, key.RequestCount, name)
+		table.AddRow(key.Tenant, key.RequestCount, cmp.Or(key.Key, "(needs an admin token)"))
 	}
 }

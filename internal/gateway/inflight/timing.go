@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/corvane/certkv/internal/gateway/apierror"
 )
 
 // Stage is a part of a request's time. A request may pass through one several times.
@@ -75,6 +77,11 @@ func (o Outcome) isRefusal() bool {
 	return o.Status >= http.StatusBadRequest && o.Status != http.StatusNotFound && o.Status != http.StatusPreconditionFailed
 }
 
+// isDeadlineRequest recognizes the response through which every client obtains its first write deadline.
+func isDeadlineRequest(failure error) bool {
+	return failure != nil && apierror.Classify(failure).Code == "deadline_required"
+}
+
 // RecordOutcome counts a tenant request whose response is about to start, and logs it if it was slow or failed.
 func (r *Request) RecordOutcome(outcome Outcome, requestID, traceParent []byte, failure error) {
 	a, elapsed := r.admitter, time.Since(r.StartedAt)
@@ -82,7 +89,7 @@ func (r *Request) RecordOutcome(outcome Outcome, requestID, traceParent []byte, 
 	r.recordService(outcome, elapsed)
 	latency := elapsed - r.timing.stages[StageReceive] // A slow client must raise no alert.
 	a.metrics.recordRequest(outcome.Kind, outcome.Status, latency)
-	if outcome.isRefusal() && r.Tenant.ID != 0 {
+	if outcome.isRefusal() && r.Tenant.ID != 0 && !isDeadlineRequest(failure) {
 		a.activity.RecordRefusal(r.Tenant.ID, outcome.Status)
 	}
 	if r.isAdmitted() && r.adminTokenID != "" {
