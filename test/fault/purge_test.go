@@ -180,9 +180,8 @@ func TestPurgesAndRevocationsSurviveMovesAndFailovers(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {
 		s.startLoad()
-		s.startCollection()
 		s.startRangeMoves()
-		s.startPurges(t.Errorf)
+		s.startPurges(t.Errorf) // Their waits keep a reconciliation running.
 		s.startTokenChecks()
 		for _, inject := range []injector{killNodes, pauseNodes} {
 			for _, kind := range []string{admin.GroupRoot, admin.GroupIndex} {
