@@ -15,4 +15,4 @@
   The delay would slow every uncached get, and hides only the reads that the device finishes within it. So it was not kept.
 - **Why no delay suffices** (reasoned): It must exceed an uncached read of any size on any device, and the prober can lengthen those reads by filling the disk's queue with its own gets, while a cached read does not wait in that queue.
   A delay that follows recent reads is shortened by repeating cached ones. Reading from another member helps until the other tenant has read from all three.
-- **What would close it:** Separate blocks per tenant. That ends the promise that equal values share one body, and the brief's deduplication.
+- **What would close it:** Separate blocks per tenant. That ends the promise that equal values share one body, and the required deduplication.
