@@ -194,7 +194,6 @@ Each file records one design decision: the problem, every option with its number
 - [get-stages](get-stages.md): what a slow get waits for; full rounds, deferred puts and stalled clients
 - [index-write-cost](index-write-cost.md): buffered and packed secondary records, hints on demand, and the last profile of `writes`
 - [direct-waits](direct-waits.md): the gateway waits outside of the Go scheduler; batched cache reads and other losers
-- [index-write-cost](index-write-cost.md): buffered and packed secondary records, which were not built
 - [disk-run](disk-run.md): 30 minutes from disk
 - [scale](scale.md): running at 600 nodes; its data and charts are in [scale/](scale)
 - [scale-0.1.0](scale-0.1.0.md): the scale of release 0.1.0
