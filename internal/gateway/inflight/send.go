@@ -21,6 +21,13 @@ type Output interface {
 	Flush() error
 }
 
+// PrepareLargeWrite leaves the event loop, unless the output is a stream, whose own writer copies the bytes.
+func (r *Request) PrepareLargeWrite() {
+	if r.getSharedOutput() == nil {
+		r.Task.Detach()
+	}
+}
+
 // SendParts writes a large response body that was built in memory, such as a list page or a bulk get. If the client
 // is slow, it moves the rest to a temporary file, clears parts, calls onSpilled and releases the request's memory.
 func (r *Request) SendParts(output Output, parts [][]byte, onSpilled func()) error {

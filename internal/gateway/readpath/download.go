@@ -109,6 +109,7 @@ func (d *Download) SendTo(output inflight.Output) error {
 }
 
 func (d *Download) writeBytes(output inflight.Output, data []byte) (err error) {
+	d.reader.request.PrepareLargeWrite()
 	var count int
 	deadline := time.Now().Add(slowWriteTimeout)
 	if d.isWide && !d.keepsWindow {
@@ -156,6 +157,7 @@ func (d *Download) peekWithRetries(startedAt time.Time) (data []byte, err error)
 	}
 	s.metrics.truncatedDownloads.Inc()
 	if s.logLimit.Allow() {
+		request.Task.Detach() // The log may block.
 		s.Logger.Warn("ended a download early", "tenant", request.Tenant.Name, "missing_bytes", d.Len(), "error", err)
 	}
 	return nil, err
@@ -167,6 +169,7 @@ func (d *Download) readAll() ([]byte, error) {
 	if err := d.readFirstPiece(); err != nil {
 		return nil, err
 	}
+	d.reader.request.Task.Detach() // No later step returns to the loop, because the share is prepaid.
 	content := make([]byte, 0, d.Len())
 	for d.Len() > 0 {
 		data, err := d.peekBytes()
@@ -179,15 +182,14 @@ func (d *Download) readAll() ([]byte, error) {
 	return content, nil
 }
 
-// peekBytes returns the next bytes, which are valid until advance. It leaves the event loop.
+// peekBytes returns the next bytes, which are valid until advance.
 func (d *Download) peekBytes() ([]byte, error) {
 	if err := d.fillWindow(); err != nil {
 		return nil, err
 	}
-	d.reader.request.Task.Detach()
 	first := d.window[0]
 	if first.loaded != nil {
-		result := first.loaded.blockUntil(d.reader.request.Deadline)
+		result := first.loaded.waitForResult(d.reader.request.Task, d.reader.request.Deadline)
 		if result.Err != nil {
 			return nil, result.Err
 		}

@@ -64,8 +64,14 @@ func (r *Reader) joinFetch(key bodycache.Key, head *wire.Head, tree body.Tree) *
 	return loaded
 }
 
-// blockUntil is for a detached task.
-func (l *loadedBody) blockUntil(deadline time.Time) storageclient.FetchResult {
+// waitForResult leaves task on the loop or off it, as it was.
+func (l *loadedBody) waitForResult(task *eventloop.Task, deadline time.Time) storageclient.FetchResult {
+	if !task.IsDetached() {
+		if !l.ready.WaitUntil(task, deadline) {
+			return storageclient.FetchResult{Err: errFetchTimeout}
+		}
+		return l.result
+	}
 	select {
 	case <-l.done:
 		return l.result
