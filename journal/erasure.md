@@ -31,5 +31,6 @@ A tiny `MaxManifestFileSize` would rotate it often, though not at a known time, 
 
 ## Evidence
 
-`deleted_data_stays_on_disk` searches all data directories of real processes for random keys, values and metadata. With a period of 30 s, they were gone after 11 s in its first run.
-The cost of a pass over a large store, and its effect on the latency of requests, were not measured.
+`deleted_data_stays_on_disk` searches all data directories of real processes for random keys, values and metadata. With a period of 30 s, they were gone after 11 s and 9 s in two runs, and without a period they stayed.
+Without the marker, the tests with a moved table and with a snapshot fail. After an import of 300,000 keys, the first pass of a control node took up to 9 s on a saturated host, and the next 1 s, which is the schedule's resolution (one run).
+The cost of a pass over a large store, and its effect on the latency of requests, were not measured. The simulation has no erasure.

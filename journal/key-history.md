@@ -82,3 +82,8 @@ Its first violation was the check's own: after an upgrade each group starts its 
 - The planner of ranges counts heads, not history records. A hot key's history stays in one group.
 - A page of the past has no bound on the keys that it steps over, other than its timeout.
 - Backups have the period, and no records.
+
+## The time of a write after an outage
+
+Such a write has a group time from before the outage, and `/v1/versions` showed it unmarked. Replacing it by a later time would contradict the cursor and `as_of`, which use the record's time, and the true time is not known.
+The version now also has `latest_written_at_ms`, the end of the stored uncertain interval, so nothing new is stored.

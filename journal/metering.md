@@ -75,6 +75,7 @@ Totals from before feature level 3 thus need no migration, and a column of zeros
 | three more fields in every slot (176 bytes in place of 128) | 170, 292 and 298 ns |
 
 The guess had been 10 ns. So the further keys have overflow slots of their own, whose kind takes the unused half of the report number. The file keeps its layout, and a killed gateway's counts survive the upgrade.
+With that, 3 alternating runs gave 234, 231 and 162 ns against 158, 216 and 197 ns before, and for one tenant 94 to 114 ns against 85 to 91 ns.
 
 Byte-hours are samples. Every 5 s of the root group's clock, its leader measures one of the 11 partitions and bills it for 55 s, so no entry has all tenants.
 A replicated cursor for exactly-once sampling was considered and is unnecessary: a new leader's clock continues from the last entry, and it starts with the next turn. A failover can thus lose one sample, and never repeats one.
