@@ -101,8 +101,6 @@ Each file records one design decision: the problem, every option with its number
 - [background-bursts](background-bursts.md): what failed requests during a repair, kernel priorities, and deferral
 - [live-nodes-declared-dead](live-nodes-declared-dead.md): why a large cluster replaced live storage nodes
 - [slow-nodes](slow-nodes.md): excluding slow storage nodes
-- [live-nodes-declared-dead](live-nodes-declared-dead.md): live storage nodes that were declared dead under load
-- [background-budget](background-budget.md): one budget for background work
 
 ## The gateway
 

@@ -9,7 +9,7 @@ A review also found that clocks that all start years ahead look like downtime, a
 
 | option | verdict |
 |---|---|
-| The review's rule of three inputs, in 37 lines | It passed 2,100 model runs only without one expectation: a majority of wrong gateways would cause 503 after each election. Not taken. |
+| A model reviewer's rule of three inputs, in 37 lines | It passed 2,100 model runs only without one expectation: a majority of wrong gateways would cause 503 after each election. Not taken. |
 | **The same decisions as a state machine without I/O** | `Leader.Update` takes one `Input`, and the other methods act at that instant, so no function passes times around or takes a lock. The old model and all example tests passed with their checks unchanged, and the model failed on the same 7 of 700 seeds as before (see below). |
 
 | lines without tests | 33871786 | now |

@@ -42,7 +42,7 @@ changes, and a download after a pause. `CallAdmin` keeps its own loop: it blocks
 
 **Error kinds are strings.** With an integer type, `Errorf(http.StatusForbidden, ...)` would still compile.
 
-**Peer health** is `cluster/peerhealth`: one record per peer under one lock. The review proposed keeping it in `rpc`, per connection.
+**Peer health** is `cluster/peerhealth`: one record per peer under one lock. A model's review of 33871786 proposed keeping it in `rpc`, per connection.
 But a round's lateness and a failed verification are not facts of a connection, and the simulation replaces the transport.
 The hedge delay stays in `storageclient`, because it describes all peers of a lane.
 

@@ -25,7 +25,7 @@ because a fence checks only known evidence. The root group could thus replace tw
 
 `cluster/witness` has the rule, the gateway's positions, the storage node's checks, the leader's recorder, the survey and each replica's ledger with the check of fences.
 History points stay in `clustermap` and `root`, because they are fields of the replicated map; the package's comment names them.
-The review proposed deleting the gateways' positions. They stay: they are the only evidence when the storage witnesses failed at the time of the write.
+A model's review of 33871786 proposed deleting the gateways' positions. They stay: they are the only evidence when the storage witnesses failed at the time of the write.
 So the code did not shrink, as the review had estimated (170 lines); the survey is new.
 
 ## The simulation
