@@ -12,7 +12,7 @@ A paced loop sleeps several times a millisecond. Each time that the runtime's po
 `experiments/direct-waits/` has the script, and `variants.patch` (against 7124e245) has the options below, most with a switch. Two gateways of one cluster took the same load at once, on 5 reserved cores with the generator on 3, while the rest of the machine was overloaded.
 `small` had 150,000 keys and `mixed` 12,000, there was no profile-guided optimization, and every answer was checked. A figure is the ratio of the gateways' CPU time per request, new over old, in one slice of 3 s. A semicolon separates runs.
 Each gateway took 30,000/s of `small` over streams, 20,000/s over HTTP, or 7,000/s of `mixed`.
-Steal time was at most 0.1%. Resident memory was within 3% in each pair. **Neither the score nor the tail was measured,** since 8 cores cannot hold the score's servers and generator.
+Steal time was at most 0.1%. Resident memory was within 4% in each pair of this table. **Neither the score nor the tail was measured,** since 8 cores cannot hold the score's servers and generator.
 
 ## Decision
 
@@ -32,7 +32,8 @@ While the loop is paced, it waits in a raw `ppoll` of at most 4 ms, and keeps it
 † After a stall of 0.5 s in the writes of both gateways, the generator fell 15 s behind, with 433,000 errors, while neither gateway logged a further slow request. An earlier run without direct waits fell behind likewise.
 
 A download used to take a goroutine at once. On a stream, the writer copies the bytes, so that goroutine only passed messages. The gateway has about half of the cluster's CPU time, so **the score should gain about 6% on `small` over streams, and 2 to 3% over HTTP** (extrapolated).
-The gain should shrink as the loop gets busier and sleeps less. Control and storage nodes now also wait through the relay, whose cost for them was not timed.
+Cached 4 MiB gets at 100/s, in alternating slots of 2 s, took 4.4, 4.6 and 3.7 ms of gateway time over streams before that change, and 3.5, 3.4 and 3.5 in a later build with it; HTTP stayed at 3.0.
+The gain of direct waits should shrink as the loop gets busier and sleeps less. Control and storage nodes now also wait through the relay, whose cost for them was not timed.
 
 ## What lost
 
@@ -50,4 +51,4 @@ The gain should shrink as the loop gets busier and sleeps less. Control and stor
 
 - Over HTTP, system calls are 47% of the gateway's time, and the response's `sendto` alone 30%, which on loopback includes the delivery and the client's wakeup.
 - Over streams, sending to nodes and reading from them take 19%. Only longer rounds would reduce that, and they would add to the tail that ends the score.
-- The gateway allocates about 1 KB per request at 60,000/s: buffers and frames of responses 40%, and puts 25%. Pooling them was not built; it could save at most the 4.6% above.
+- The gateway allocates about 1 KB per request at 60,000/s: buffers and frames of responses 40%, and puts 30%. Pooling them was not built; it could save at most the 4.6% above.
