@@ -59,3 +59,12 @@ What remains: a map of 33871786 also stays below level 2 while a control node of
   In one run of each case, the scrub at level 3 began with about 3,000 unmigrated keys. The test logs that count and does not require it, because an idle machine converts them in 2 s.
 - **Twelve calls of level 3** go to every gateway before each node's upgrade. All were refused, except that a gateway of 33871786 ignores `requests=true` and answers with the plain usage. The Go client returned a nil pointer for that, and now fails.
 - **Earlier releases on real processes** (`data_and_go_client_of_each_release`, `command_line_of_other_release`): killed clusters of 33f4980, 77eb4b2 and 33871786, the backups of the last two, and the Go clients and command lines of all three needed no fix.
+
+## Format 4 is frozen at 467ac71f
+
+That commit wrote `version-4.tar.gz`. A test reads its flushed tables and requires each kind of record that an undisturbed cluster keeps, so the fixture cannot lack one unnoticed.
+It has no uncertain times, no rewind, no migration or move in progress, and no comparison or rebuild entry.
+
+Its history lasts 366 days, the longest period. After that the test no longer reads the past, and only decodes the stored records.
+It is also the first fixture whose storage nodes need `allow-move` to start at the test's new addresses.
+With the test's clock ahead by an hour, 30 days and 400 days, it opened whole once each.

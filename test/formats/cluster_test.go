@@ -32,9 +32,12 @@ const (
 // cluster runs a fixture's nodes in this process.
 type cluster struct {
 	*fixture
-	t        *testing.T
-	configs  map[string]node.Config
-	endpoint string
+	t         *testing.T
+	configs   map[string]node.Config
+	endpoint  string
+	authority *credentials.Authority
+	// needsAllowedMove is set from feature level 3 on, where storage nodes cannot all take new addresses unasked.
+	needsAllowedMove bool
 }
 
 // reserveAddress uses a loopback address of its own, so that no outgoing connection takes the port.
@@ -56,7 +59,7 @@ func newCluster(t *testing.T, f *fixture, port int) *cluster {
 	}
 	authority, err := credentials.LoadAuthority(f.writeAuthority(t, 1, controlAddresses))
 	require.NoError(t, err)
-	c := &cluster{fixture: f, t: t, configs: map[string]node.Config{}, endpoint: "http://" + addresses["gateway"]}
+	c := &cluster{fixture: f, t: t, authority: authority, configs: map[string]node.Config{}, endpoint: "http://" + addresses["gateway"]}
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	for name, address := range addresses {
 		issued, err := authority.Renew(name)
@@ -78,16 +81,24 @@ func (c *cluster) runNode(ctx context.Context, name string) error {
 }
 
 func openFixture(t *testing.T, archivePath string) *cluster {
-	return newCluster(t, extractFixture(t, archivePath), 0)
+	c := newCluster(t, extractFixture(t, archivePath), 0)
+	c.needsAllowedMove = c.Tenants[0].Level3 != nil
+	return c
 }
 
 // start returns once the cluster is healthy. stop shuts it down gracefully.
 func (c *cluster) start() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	for name := range c.configs {
-		running.Go(func() { assert.NoError(c.t, c.runNode(ctx, name), name) })
+	startRole := func(role credentials.Role) {
+		for name, config := range c.configs {
+			if config.Credentials.Identity.Role == role {
+				running.Go(func() { assert.NoError(c.t, c.runNode(ctx, name), name) })
+			}
+		}
 	}
+	startRole(credentials.RoleControl)
+	startRole(credentials.RoleGateway)
 	operator := c.connectAdmin()
 	running.Go(func() { confirmOutages(ctx, operator) })
 	stop = func() {
@@ -95,8 +106,21 @@ func (c *cluster) start() (stop func()) {
 		running.Wait()
 	}
 	c.t.Cleanup(stop)
+	if c.needsAllowedMove {
+		c.allowStorageMoves()
+	}
+	startRole(credentials.RoleStorage)
 	c.waitUntilHealthy()
 	return stop
+}
+
+func (c *cluster) allowStorageMoves() {
+	operator := c.connectAdmin().WithSigner(func(method, path string, body []byte) ([]byte, error) {
+		return c.authority.SignAdminRequest(credentials.AdminRequest{Token: c.AdminToken, Method: method, Path: path, Body: body})
+	})
+	require.EventuallyWithT(c.t, func(attempt *assert.CollectT) {
+		assert.NoError(attempt, operator.AllowMove(c.t.Context(), admin.AllowMoveRequest{All: true}))
+	}, testTimeout, 100*time.Millisecond)
 }
 
 // confirmOutages acts as the operator of a fixture that is over a week old, whose cluster is not healthy until then.

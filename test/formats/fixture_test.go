@@ -50,6 +50,8 @@ type tenantRecord struct {
 	QuotaBytes    uint64                  `json:"quota_bytes"`
 	Entries       map[string]client.Entry `json:"entries"`
 	AbsentKeys    []string                `json:"absent_keys"`
+	// Level3 is nil below format version 4.
+	Level3 *level3Record `json:"level_3"`
 }
 
 // fixture is a manifest and a directory with one data directory per node.

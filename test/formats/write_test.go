@@ -45,9 +45,11 @@ func TestWriteFixture(t *testing.T) {
 	stop := c.start()
 	purgeNewTenant(t, c)
 	createTenants(t, c)
+	enableLevel3(t, c)
 	purgeNewTenant(t, c)
 	for _, tenant := range c.Tenants {
 		writeKeys(t, c, tenant, 0)
+		writeLevel3Keys(t, c, tenant, 0)
 	}
 	changeTopology(t, c)
 	stop()
@@ -56,6 +58,7 @@ func TestWriteFixture(t *testing.T) {
 	purgeNewTenant(t, c)
 	for _, tenant := range c.Tenants {
 		writeKeys(t, c, tenant, 1)
+		writeLevel3Keys(t, c, tenant, 1)
 		if tenant.IsDeleted {
 			_, err := c.connectAdmin().DeleteTenant(t.Context(), tenant.Name)
 			require.NoError(t, err)
@@ -121,7 +124,7 @@ func createTenants(t *testing.T, c *cluster) {
 	operator := c.connectAdmin()
 	for index, name := range []string{"shop", "blog", "deleted"} {
 		created, createErr := operator.CreateTenant(t.Context(), name)
-		readOnly, readOnlyErr := operator.CreateTenantToken(t.Context(), name, admin.CreateTokenRequest{ReadOnly: true})
+		readOnly, readOnlyErr := operator.CreateTenantToken(t.Context(), name, admin.CreateTokenRequest{Name: "reader", ReadOnly: true})
 		revoked, revokedErr := operator.CreateTenantToken(t.Context(), name, admin.CreateTokenRequest{})
 		quotaBytes := uint64(index) << 30
 		_, updateErr := operator.UpdateTenant(t.Context(), name, admin.UpdateTenantRequest{QuotaBytes: &quotaBytes})
@@ -154,7 +157,7 @@ func writeKeys(t *testing.T, c *cluster, tenant *tenantRecord, round int) {
 	putValue(fmt.Sprint("attributes/café ☃/", round), 300, &client.PutOptions{
 		ContentType: "text/plain; charset=utf-8", Metadata: json.RawMessage(`{"language":"en","tags":[1,2]}`), ExpiresAt: farExpiry,
 	})
-	putValue("overwritten", 500, &client.PutOptions{IdempotencyKey: fmt.Sprint("round-", round)})
+	putValue(versionedKey, 500, &client.PutOptions{IdempotencyKey: fmt.Sprint("round-", round)})
 
 	// The second round deletes a flushed key too.
 	for _, key := range []string{fmt.Sprintf("small/0/%02d", round), fmt.Sprintf("small/%d/29", round)} {
