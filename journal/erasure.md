@@ -24,6 +24,12 @@ The times are spread by node id, so the voters of a group do not compact togethe
   A range key would be the cleaner marker, but the salvage does not read those. `Compact` also selects its levels before it flushes, so the pass flushes first.
   Ranges of 1 GiB bound the temporary space, and each waits for the background budget.
 
+## A restart undid a collection
+
+The first version assumed that the reconciliation after a restart deletes the copies again that the restart has indexed. It does not: a restarted node pins every copy, so they stayed until the hourly audit, as an independent model tester found.
+The root leader now repeats a node's audit under a new fence until its process has reported `is_collected` for each placement group. It does so only if a sixth of the period is shorter than the reconcile interval.
+With such a period, a new root leader, which lacks those reports, starts one audit on every node. A log of deletions would avoid that, and change the store's format.
+
 ## What remains
 
 A `MANIFEST` names the first and last key of every table that has existed since it was started. Pebble starts a new one at 128 MiB or after a restart, keeps the previous one, and has no call to force that.

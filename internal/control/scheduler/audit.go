@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/body"
@@ -13,6 +14,8 @@ const (
 	fullAuditInterval  = time.Minute
 	// An early collection leaves the previous audit this long for each body, because it starts the passes again.
 	auditDurationPerBody = 20 * time.Microsecond
+	// After a restart, a collection may wait for this part of the erasure period. Within that, the periodic audit suffices.
+	erasureSlackDivisor = 6
 )
 
 // audit is what the leader knows about a placement group beyond the replicated state.
@@ -72,6 +75,23 @@ func (s *Scheduler) scheduleAudits(elapsed time.Duration, now time.Time) {
 			node.auditFloor, node.auditedAt, node.maxFreeBytes = max(floor, node.auditFloor), now, freeBytes
 		}
 		s.scheduleEarlyCollection(node, now)
+		s.scheduleErasureCollection(node, now)
+	}
+}
+
+// scheduleErasureCollection repeats a node's audit under a new fence until its process has collected each placement group.
+// A restart indexes the deleted copies of small bodies again, and pins them, so no erasure would remove them.
+func (s *Scheduler) scheduleErasureCollection(node *observedNode, now time.Time) {
+	current := s.state.Map
+	slack := time.Duration(current.Settings.GetErasurePeriodMs()) * time.Millisecond / erasureSlackDivisor
+	if slack == 0 || slack >= getReconcileInterval(current) || now.Sub(node.collectedAt) < slack || !node.isUp() || current.Settings.GetIsCollectionPaused() {
+		return
+	}
+	isUncollected := func(member membership) bool { return node.completedFloors[member.index].collected == 0 }
+	isRunning := func(member membership) bool { return s.getDoneFloor(member) < node.auditFloor }
+	if slices.ContainsFunc(node.memberships, isUncollected) && !slices.ContainsFunc(node.memberships, isRunning) {
+		node.auditFloor, node.collectedAt = current.Epoch+1, now
+		s.requestedFenceEpoch = max(s.requestedFenceEpoch, node.auditFloor)
 	}
 }
 

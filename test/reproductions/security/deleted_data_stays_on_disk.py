@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""One tenant is purged, and another deletes 1% of its keys, too few for a compaction. The erasure period is 30 s.
+"""One tenant is purged, and another deletes 1% of its keys, too few for a compaction. A storage node then restarts.
+The erasure period is 30 s.
 
 Fails if a node's file, other than a MANIFEST, still has one of their keys, values or metadata after that period, or if a
 remaining key is lost. With CERTKV_OMIT_TRIGGER=1, no period is set, so the data must stay.
@@ -53,6 +54,8 @@ def check_scenario():
             require_setup(cluster.client.send_key_request("DELETE", key).status == 204, "a delete has failed")
         tenant_id = cluster.admin.send_request("DELETE", "/v1/admin/tenants/purged").parse_json()["id"]
         cluster.run_command("tenant", "purge", tenant_id, "--wait")
+        cluster.restart_nodes(cluster.storage_names[1])  # It indexes the collected copies again.
+        cluster.wait_until_healthy(60)
         suffixes = {path.suffix for path in find_files(cluster, markers)}
         require_setup(suffixes >= {".segment", ".sst", ".log"}, f"before the erasure, only files with suffixes={suffixes} have deleted data")
 
