@@ -539,21 +539,36 @@ The added load first raised a seed's CPU time from 9.7 to 16 s (4 seeds). A thir
 
 ### Results at peak load
 
-Each run had 8 CPUs of one virtual machine, with at most 2% stolen, and a disk that other clusters shared. The cluster's 3 CPUs were 93 to 95% busy at saturation, and 95 to 96% at 70% of it with the background work. The recorder's were under 30% busy.
+Each run had 8 CPUs of one virtual machine, with at most 2% stolen unless its row says otherwise, and a disk that other clusters shared. The cluster's 3 CPUs were 93 to 98% busy at saturation, and 95 to 97% at 70% of it with the background work. The recorder's were mostly 70% idle.
 
 | commit, seed | saturation, requests/s | slowest reply of a gateway | latest expiry | record | other findings |
 |---|--:|--:|--:|---|---|
 | before `7124e245`, 1 | 4,529 | 9.04 s | 4 ms | passed | a purge took over 90 s |
 | `7124e245`, 2 | 4,529 | 9.53 s | none | passed | **6 of 49 purges left a copy; 3 groups degraded after 90 s** |
 | `5e6d9970`, 2 | 3,360 | 9.57 s | **60 ms** | passed but for that | **1 of 47 purges left a copy; 249 groups degraded after 90 s** |
+| `53be8d11`, 2 | 4,870 | 9.38 s | none | passed | another process used the recorder's CPUs during the saturation |
+| `feb62017`, 3 | 2,570, with 8% stolen | 8.89 s | none | passed | none of 25 purges left a copy |
 
 The two equal saturations had 1,922 and 1,925 tasks per second. Edge processes, which repeat requests, took up to 14.5 s.
 
-These three runs failed, and the scenario was changed after them:
+The first three runs failed, and the scenario was changed after them:
 
 | first form | outcome | now |
 |---|---|---|
 | A purge ends within 90 s of its start | The test was wrong: a reconciliation starts again with each root leader, and there was a fault every 6 s. | 90 s from the end of the load |
-| No copy outlasts `purge --wait` | **The product's.** By reading: a pass counts as complete although it skipped bodies that were held, or whose shard of pins was merged under a later floor. | a known issue with a script; logged at peak load, and an error in the lighter scenario |
+| No copy outlasts `purge --wait` | **The product's.** By reading: a pass counts as complete although it skipped bodies that were held, or whose shard of pins was merged under a later floor. | fixed by `2f217dd2`, and an error again; `purge_leaves_held_copy` |
 | The cluster is healthy 90 s after the faults, under the load | **The product's**, and not traced. The degraded groups fell from 256 to 235 and rose to 255 again without a fault. | a known issue; the repair must end once the load has |
 | An expiry is at most 10 ms late | **The product's.** A put 0.6 s after a leader was paused was returned 32 and 60 ms after its TTL. | a known issue; 250 ms |
+
+### Faults aimed at new mechanisms
+
+| mechanism and fault | result |
+|---|---|
+| Scoped tokens by group time; the issuing gateway's clock a day ahead | **A token with a TTL of 2 s still worked after 5 s.** Fixed by `d8d13fc8`; `gateway_clock_prolongs_scoped_token`. |
+| Erasure; a storage node restarts between the collection and the next pass | **The values stayed for over 80 s with a period of 30 s** (2 of 2 runs). The restart indexes the deleted copies again. |
+| Erasure; 8 power losses of all nodes, with moves and collection | passed, once |
+| A put that keeps its placement (`7e99c19f`); concurrent increments | **The cluster never became healthy, without any fault.** See below. |
+
+Scenarios with increments waited in vain for a healthy cluster. The first guess was the machine's overload, and the second that each fence turns slow third writes into reports of damage. Both were wrong: it also happened on idle CPUs, and without reconciliations.
+Four variants of the workload showed that only those with increments got `absent` from storage nodes. An increment's next attempt has another value but kept the last one's receipts, so their nodes were asked to verify a body that they had never stored, and each refusal counted as damage.
+Without those receipts, 85 such answers became 0. The runs at peak load from `5e6d9970` to `feb62017` had this defect, but the one on `7124e245` did not.

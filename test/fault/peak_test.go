@@ -66,7 +66,7 @@ func TestPromisesAtPeakLoad(t *testing.T) {
 		})
 		s.startFeeds(endpoints)
 		s.startTokenChecks()
-		requireNoPurgedCopy := s.startPurges(t.Logf) // Their waits keep a reconciliation running.
+		s.startPurges()
 		// A move expires the cursors of its keys, so only those of the other tenants last through several faults.
 		s.startRangeMovesOf(s.recorder.GetTenants()[tenantCount/2:])
 		logUse = startMeters()
@@ -77,7 +77,6 @@ func TestPromisesAtPeakLoad(t *testing.T) {
 		t.Logf("after the faults, placement_groups is %+v", s.GetStatus().PlacementGroups)
 		s.stopBackground() // Under the load, the repair can stall, which is a known issue.
 		s.requireFullRepair()
-		requireNoPurgedCopy()
 		s.requireEqualReplicas()
 		t.Logf("streams carried %d responses", driver.StreamedCount.Load())
 		require.Positive(t, driver.StreamedCount.Load())

@@ -29,20 +29,17 @@ const (
 // purger fills, deletes and purges tenants. Faults can fail any call before the purge, which ends that tenant's round.
 type purger struct {
 	*scenario
-	client              *admin.Client
-	groupIDs            []uint32
-	storageDirectories  []string
-	reportRemainingCopy func(format string, arguments ...any)
-	// remainingValues has the values that had a file when their purge ended, by that file's path.
-	remainingValues sync.Map
+	client             *admin.Client
+	groupIDs           []uint32
+	storageDirectories []string
 }
 
 // startPurges purges tenants while their ranges move, until stopBackground. Each has a history, and shares a body with a
-// recorded key. The returned function follows a later reconciliation.
-func (s *scenario) startPurges(reportRemainingCopy func(format string, arguments ...any)) (requireNoCopy func()) {
+// recorded key. Their waits keep a reconciliation running.
+func (s *scenario) startPurges() {
 	adminClient, err := admin.New(client.Config{Endpoints: s.Admin.Endpoints, Token: s.Admin.Token})
 	require.NoError(s.t, err)
-	p := &purger{scenario: s, client: adminClient, groupIDs: s.listIndexGroupIDs(), reportRemainingCopy: reportRemainingCopy}
+	p := &purger{scenario: s, client: adminClient, groupIDs: s.listIndexGroupIDs()}
 	for _, name := range s.ListNodes(testcluster.Storage) {
 		p.storageDirectories = append(p.storageDirectories, s.GetNode(name).DataDirectory)
 	}
@@ -69,11 +66,6 @@ func (s *scenario) startPurges(reportRemainingCopy func(format string, arguments
 			s.t.Error("no purge completed")
 		}
 	})
-	return func() {
-		for _, value := range p.remainingValues.Range {
-			require.Empty(s.t, p.listBodyFiles(value.([]byte)), "a purged value outlasts a further reconciliation")
-		}
-	}
 }
 
 func (p *purger) purgeNewTenant(ctx context.Context, name string) error {
@@ -147,8 +139,7 @@ func (p *purger) fillTenant(ctx context.Context, tenant *client.Client, name str
 func (p *purger) checkBodiesAreCollected(name string, values [][]byte) {
 	for index, value := range values {
 		if paths := p.listBodyFiles(value); len(paths) > 0 {
-			p.remainingValues.Store(paths[0], value)
-			p.reportRemainingCopy("at %s the purge of %s has ended, but its value %d has the files %v", p.recorder.GetTime(), name, index, paths)
+			p.t.Errorf("at %s the purge of %s has ended, but its value %d has the files %v", p.recorder.GetTime(), name, index, paths)
 		}
 	}
 }
@@ -181,7 +172,7 @@ func TestPurgesAndRevocationsSurviveMovesAndFailovers(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.startLoad()
 		s.startRangeMoves()
-		s.startPurges(t.Errorf) // Their waits keep a reconciliation running.
+		s.startPurges()
 		s.startTokenChecks()
 		for _, inject := range []injector{killNodes, pauseNodes} {
 			for _, kind := range []string{admin.GroupRoot, admin.GroupIndex} {
