@@ -42,6 +42,7 @@ func checkPurgeCommand(t *testing.T, sh shell) {
 	require.Contains(t, sh.run("tenant", "purge", purgedID, "--wait"), "is purged")
 	waitUntil(t, "the status counts no copy", func() bool { return countLargeCopies() == 0 }) // No other reconciliation is due.
 	sh.requireFailure(3, "does not exist", "tenant", "restore", purgedID)
+	sh.run("tenant", "purge", purgedID)
 	require.Contains(t, sh.run("tenant", "purge", "f"+purgedID[1:]), "started no purge")
 	require.Equal(t, "kept", successor.run("get", "k"))
 	successor.run("delete", "k")

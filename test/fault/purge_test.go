@@ -171,6 +171,7 @@ func TestPurgesAndRevocationsSurviveMovesAndFailovers(t *testing.T) {
 	testcluster.RequireFullSuite(t)
 	runScenario(t, func(s *scenario) {
 		s.startLoad()
+		s.startCollection()
 		s.startRangeMoves()
 		s.startPurges()
 		s.startTokenChecks()

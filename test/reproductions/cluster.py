@@ -361,6 +361,11 @@ class Cluster:
         paths = [pathlib.Path(path) for path in self.find_index_files(name, "*.sst")]
         return next((path for path in reversed(paths) if content in path.read_bytes()), paths[-1])
 
+    def find_applied_index_table(self, name):
+        path = self.find_index_table(name, b"applied")
+        require_setup(b"applied" in path.read_bytes(), f"no table of node={name} has the applied index")
+        return path
+
     def get_last_log_line(self, name):
         return self.read_file(f"{name}.stderr").strip().rpartition("\n")[2].replace(self.directory + "/", "")[-200:]
 

@@ -26,7 +26,7 @@ def run_salvage():
             if IS_TRIGGER_OMITTED:
                 flip_bit(largest_path, os.path.getsize(largest_path) // 4)
             else:
-                flip_bit(cluster.find_index_table(name, b"applied"), FIRST_BLOCK_OFFSET)
+                flip_bit(cluster.find_applied_index_table(name), FIRST_BLOCK_OFFSET)
         result = run_salvage_command(cluster, FIRST_INDEX_GROUP, "--accept-rollback", "--ignore-manifests",
                                      *map(cluster.get_data_directory, cluster.control_names))
         output = (result.stdout + result.stderr).replace(cluster.directory + "/", "")

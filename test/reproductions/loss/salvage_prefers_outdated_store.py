@@ -25,7 +25,7 @@ def run_salvage():
         time.sleep(3)  # The follower learns of the last commit.
         cluster.stop_nodes("c1", "c2")
         for name in cluster.control_names:
-            flip_bit(cluster.find_index_table(name, b"applied"), FIRST_BLOCK_OFFSET)
+            flip_bit(cluster.find_applied_index_table(name), FIRST_BLOCK_OFFSET)
         names = ["c1", "c2", "c0"] if IS_TRIGGER_OMITTED else cluster.control_names
         result = run_salvage_command(cluster, FIRST_INDEX_GROUP, "--accept-rollback", *map(cluster.get_data_directory, names))
         print((result.stdout + result.stderr).replace(cluster.directory + "/", ""))
