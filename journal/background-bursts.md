@@ -105,6 +105,36 @@ In those seconds a control node flushed and replayed, a storage node loaded its 
 The figures after the semicolons are the last three restarts, which failed 10,000 to 27,000 requests each, at a rate that the servers no longer sustained. The patch may help, but these runs do not show that it ends failures.
 It was not adopted, because it would also slow every start on a machine that other work keeps busy.
 
+## A backlog that outlasted its cause, again
+
+`repair_displaces_requests` failed 15% of its requests at a2f9eb2d. Goodput stayed near 20,000 of 33,000 requests/s for 13 s. In a trace it fell so **before** the domain returned, and stayed there for 35 s.
+A profile showed no single cause: the gateway took about 52 µs per request against 31 at saturation, and nearly every function cost more. Every get passed the backlog, because
+[overtaking](load-control.md#options) began at 10,000 requests per second and core. That is 30,000 on 3 cores, of which the gateway had one, and only a gateway without a backlog reached it.
+
+One cluster at 1.3 times a saturation of about 33,500 changed its parameters every 2 s, and each variant had 6 slots. The host's speed varied by half between minutes, so separate runs do not compare.
+
+| overtaking from, per core | a window's floor | target delay, ms | mean goodput | lowest slot |
+|--:|--:|--:|--:|--:|
+| 10,000 | 256 | 30 | 26,400 | 17,300 |
+| 10,000 | 768 | 30 | 26,200 | 20,400 |
+| 2,000 | 256 | 30 | 38,800 | 34,400 |
+| 2,000 | 768 | 30 | 42,600 | 40,600 |
+| 2,000 | 256 | 100 | 41,000 | 27,800 |
+
+**Wrong guesses:** the rising floor of the snapshots' scrubs, and windows that had shrunk to their floor. A higher floor alone gained nothing. With overtaking it may gain a tenth; it stayed, because it triples the values in memory in every overload.
+
+After pauses of the gateway of 300 ms at 70% load, 4 for each variant in turn, 0, 0, 6,311 and 14,177 requests failed or were late with 10,000, and 0, 0, 16 and 43 with **3,000**, which was chosen.
+With that rate for all lanes, blind retries kept 83 / 71% of the goodput for uncached gets at 2 / 4 times saturation, but puts 80 / 45% (one run). So only reads count toward the rate. Puts were not measured again.
+
+| one run each, without steal time unless stated | before | after |
+|---|---|---|
+| repair: requests/s, failed or late | 22,500, none | 36,400, 2.6% |
+| return | 32,000, 41% | 24,600, none |
+| rolling restart with 2 gateways | 13,800, none of 2.4 million (16% steal) | 26,300, 1,187 late of 3.4 million, within 2 s in which clients opened 4,900 connections |
+
+The rates are 70% of a saturation that varied from 31,000 to 52,000, so the two columns do not rank the change; only the faster run of each event failed. The script passed afterwards, at 26,500 requests/s.
+The repair's failures followed 2 s in which all five storage nodes took 0.7 to 0.9 cores together, and goodput recovered 4 s later. A profile of such a burst had the sort of `collectEntries` as its largest part, about a third. That lead was not followed.
+
 ## Not built
 
 - **Fewer scrubs around a snapshot.** They take 8 CPU-seconds for 0.9 of snapshots. Letting spare followers skip theirs saves 2 or 3 of 9 scans, and complicates the rule that keeps a wrong store from spreading. At low priority they take about 0.1 cores.
