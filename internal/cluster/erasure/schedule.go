@@ -66,7 +66,7 @@ func (s *Schedule) Run(ctx context.Context) {
 		s.reportProblem(period, now.Sub(erasedUpTo), lastErr)
 	}
 	if result != nil {
-		_ = <-result // It has only been canceled.
+		<-result //nolint:errcheck // The pass has been canceled, so its error says nothing.
 	}
 }
 
