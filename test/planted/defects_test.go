@@ -14,8 +14,10 @@ var omitReferences = substitution{
 
 // preferDamagedNode makes shared scans ask node 1 first. Otherwise the ids and leaders decide whether any scan does.
 var preferDamagedNode = substitution{
-	"storage/reconcile/replicas.go", "	for _, group := range current.Groups {",
-	"if nodeID == 1 {\nreturn -1\n}\nfor _, group := range current.Groups {",
+	"storage/reconcile/replicas.go", "	return slices.Concat(s.answered[groupID], preferred,",
+	"if s.avoidedNodeIDs != nil && slices.Contains(listOthers(nil), 1) {\n" +
+		"preferred = append([]uint32{1}, slices.DeleteFunc(preferred, func(nodeID uint32) bool { return nodeID == 1 })...)\n}\n" +
+		"return slices.Concat(s.answered[groupID], preferred,",
 }
 
 // omitRecordPrefix lets the recovery of a segment without a footer rename its bodies.
@@ -116,7 +118,7 @@ var defects = []defect{
 	},
 	{
 		name: "collection without pins", scenario: "TestCollectionKeepsPinnedBodies", expected: lostBody,
-		substitutions: []substitution{{"storage/pin/table.go", "if s.getEpoch(&id) < minEpoch && ", "if "}},
+		substitutions: []substitution{{"storage/pin/table.go", "case s.getEpoch(&id) >= minEpoch:", "case false:"}},
 	},
 	{
 		name: "commit below the epoch floor", scenario: "TestCollectionBetweenStoreAndCommit", expected: lostBody,

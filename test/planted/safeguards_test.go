@@ -122,7 +122,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"pins of puts in flight", "storage", "TestCollectionKeepsCommittedCopy",
-		substitution{"storage/pin/table.go", "if s.getEpoch(&id) < minEpoch && ", "if "},
+		substitution{"storage/pin/table.go", "case s.getEpoch(&id) >= minEpoch:", "case false:"},
 	},
 	{
 		"pins after a restart", "storage", "TestRestartedNodeKeepsUnlistedCopiesUntilTheNextFence",
@@ -130,7 +130,7 @@ var removedSafeguards = []struct {
 	},
 	{
 		"disjoint replicas for two lists", "storage", "TestTwoReplicasSufficeForEveryPass",
-		substitution{"storage/reconcile/replicas.go", "answered, s.excluded[groupID]", "answered"},
+		substitution{"storage/reconcile/replicas.go", "s.excluded[groupID], omitted", "omitted"},
 	},
 	{
 		"disjoint nodes for a moved range", "storage", "TestRangeThatOneNodeListsThroughTwoGroupsPermitsNoDeletion",
