@@ -17,7 +17,7 @@ The gateway replaces the first 16 bits of the hash of a body of up to 8 KiB, wit
 | Which group? | The emptiest of 4 healthy ones, drawn at random. A node's share is its number of groups, and it makes up at most 4 MiB after an outage. | A uniform draw gave the prototype's fullest node 1.18 to 1.26 times the mean. |
 | Which members are unhealthy? | Not up, draining, in maintenance, full in the last 10 s, failed in the last 0.5 s, or silent for 20 ms plus 4 times the mean time to a receipt. | Only the map's states: they follow seconds later. |
 | What if two members fall silent during a round? | The put leaves after 100 ms, doubling, and only if they count as unhealthy and a healthy group exists. So an overload is not multiplied. | Waiting, as a larger body must. The first version asked only for a healthy group. From a mean time to a receipt of 20 ms on, the put's own group still was one after 100 ms, so an overload repeated its stores. |
-| What if a fence makes the receipts stale? | The placement stays while a holder and one more holder or healthy member remain, and holders only verify their copies. | The first version chose again in every round. A put on disks with writes of 5 s then wrote twice, and got 503 (`returned_member_fails_slow_put`, 7 of 7 runs; 33871786 passed 3 of 3). Keeping it only after a complete round failed 4 of 4: the fence had let the faster holder collect its copy. |
+| What if a fence makes the receipts stale? | The placement stays while a holder and one more holder or healthy member remain, and holders only verify their copies. | The first version chose again in every round. A put on disks with writes of 5 s then wrote twice, and got 503 (`returned_member_fails_slow_put`, 7 of 7 runs; 33871786 passed 3 of 3). Keeping it only after a complete round failed 4 of 4: the fence had let the faster holder collect its copy. Keeping it first broke increments, whose next attempt has another value: the old holders answered that it was absent, which counted as damage. |
 | How does `from_hash` find the id? | A hint of 14 bytes that names only the prefix. The references decide the answer, so a collision costs one seek. | A record that answers by itself needs the size, the expiry and 64 bits against other tenants: 19 bytes or more. With the key: about 46. A seek per placement group: 16,384 for each miss, because the size is unknown. |
 | Which threshold? | 8 KiB | The prototype on `writes`: 644 to 648 µs at 8 KiB, 561 to 609 at 32 KiB and 565 to 674 at 64 KiB. With 80% duplicates the copies took 41 MB at 8 KiB and 64 MB at 64 KiB, against 19. |
 

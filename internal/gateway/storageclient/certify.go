@@ -66,6 +66,11 @@ type Certification struct {
 	firstFullAt time.Time
 }
 
+// ReplaceUpload makes the next round store another body, which the holders of the last one lack.
+func (c *Certification) ReplaceUpload(upload *Upload) {
+	c.Upload, c.holders, c.receipts = upload, nil, nil
+}
+
 func (c *Certification) getBodyRef() body.Ref {
 	return body.NewRef(c.Upload.Hash, uint32(c.Upload.Size), c.Placement)
 }

@@ -143,6 +143,16 @@ func TestNextRoundKeepsThePlacementWhileItsHoldersCanBeOfUse(t *testing.T) {
 	}
 }
 
+// An increment's next attempt can have another value. Each answer that it is absent would count as damage.
+func TestReplacedUploadHasNoHolders(t *testing.T) {
+	certification := &Certification{Upload: &Upload{Size: 1}}
+	c, first := newChoosingClient(new([]uint32), certification)
+	certification.receipts = []*wire.Receipt{{NodeId: first.members[0]}, {NodeId: first.members[1]}}
+	certification.ReplaceUpload(&Upload{Size: 2})
+	c.placeBody(certification)
+	require.Empty(t, certification.holders)
+}
+
 // In an overload all nodes are slow, and none is avoided. Another round would add to it.
 func TestSlowRoundLeavesOnlyAGroupWithTooFewUsableMembers(t *testing.T) {
 	var avoidedIDs []uint32

@@ -188,7 +188,8 @@ func (w *Writer) prepareCommand(own *pendingWrite, batch []*queuedIncrement, sta
 	}
 
 	certification := &own.certification
-	certification.TenantID, certification.Upload, certification.IsUrgent = w.request.Tenant.ID, upload, isUrgent
+	certification.TenantID, certification.IsUrgent = w.request.Tenant.ID, isUrgent
+	certification.ReplaceUpload(upload)
 	var err error
 	commit.Receipts, err = w.certifyPut(put, certification)
 	commit.EndsRound, certification.Upload = certification.EndsRound || isUrgent, nil
