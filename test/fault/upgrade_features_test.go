@@ -21,6 +21,8 @@ const (
 // featureCall is a request that needs feature level 3. Its tenant is not in the recorded history.
 type featureCall struct{ method, target, body, expectedText string }
 
+var feedCall = featureCall{http.MethodGet, "/v1/changes", "", `"cursor":`}
+
 // featureCalls succeed in this order.
 var featureCalls = []featureCall{
 	{http.MethodPatch, featureTenantPath, `{"has_atomic_writes": true}`, `"has_atomic_writes":true`},
@@ -33,7 +35,7 @@ var featureCalls = []featureCall{
 	{http.MethodPost, "/v1/atomic", `{"puts": [{"key": "feature/last", "value": "7"}]}`, `"version":`},
 	{http.MethodGet, "/v1/keys?prefix=feature/&reverse=true&limit=1", "", `"key":"feature/last"`},
 	{http.MethodGet, "/v1/versions?key=feature/last", "", `"version":`},
-	{http.MethodGet, "/v1/changes", "", `"cursor":`},
+	feedCall,
 	{http.MethodGet, requestCountsTarget, "", `"requests":`},
 }
 
@@ -73,10 +75,10 @@ func (s *scenario) requireRefusedFeatures(upgradedNames []string) {
 	}
 }
 
-// requireWorkingFeatures allows for a gateway that has not yet received the level or a setting.
-func (s *scenario) requireWorkingFeatures() {
+// waitForFeatures allows for a gateway that has not yet received the level or a setting.
+func (s *scenario) waitForFeatures(calls ...featureCall) {
 	for _, gateway := range s.ListNodes(testcluster.Gateway) {
-		for _, call := range featureCalls {
+		for _, call := range calls {
 			s.WaitUntil(fmt.Sprintf("%s serves %v", gateway, call), func(context.Context) error {
 				if status, content := s.sendFeatureCall(gateway, call); status/100 != 2 || !strings.Contains(content, call.expectedText) {
 					return fmt.Errorf("status is %d: %s", status, content)

@@ -73,10 +73,11 @@ func (s *scenario) upgradeNodes(binary string, plan upgradePlan) {
 		}
 		return nil
 	})
+	s.waitForFeatures(feedCall)
 	s.startFeeds(s.listEndpoints(nil)) // The migration rewrites every head, which is no change.
 	s.t.Logf("a scrub starts with %d unmigrated keys", countUnmigratedKeys(s.GetStatus()))
 	s.requireEqualReplicas()
-	s.requireWorkingFeatures()
+	s.waitForFeatures(featureCalls...)
 	time.Sleep(faultDuration)
 	s.requireEqualReplicas() // This one covers the new level's entries under load and moves.
 	s.requireFullRepair()    // It ends the moves, which delay the migration.
