@@ -55,7 +55,7 @@ func TestSmallStepsAgainstRightGatewaysDoNotAddUp(t *testing.T) {
 
 func TestDriftingGatewayDisputesNoElection(t *testing.T) {
 	const term = 1100 * time.Second
-	for _, drift := range []time.Duration{330 * time.Millisecond, -330 * time.Millisecond} { // 300 ppm
+	for _, drift := range []time.Duration{550 * time.Millisecond, -550 * time.Millisecond} { // 500 ppm
 		h := newHarnessWithGateway(t, day, 0)
 		h.setFeatureLevel(release.FeatureLevel3)
 		for count := range 14 {
@@ -65,6 +65,26 @@ func TestDriftingGatewayDisputesNoElection(t *testing.T) {
 			require.Equal(t, &wire.ClockReport{}, h.getClockReport(), "count=%d drift=%s", count, drift)
 		}
 	}
+}
+
+// The dispute is a known issue. The range must still contain the true time, so that no key expires early or late.
+func TestDriftingGatewayDisputesFrequentElectionsButMovesNoTime(t *testing.T) {
+	const term, tolerance = 50 * time.Second, 10 * time.Millisecond
+	isDisputed := false
+	for _, drift := range []time.Duration{25 * time.Millisecond, -25 * time.Millisecond} { // 500 ppm
+		h := newHarnessWithGateway(t, day, 0)
+		h.setFeatureLevel(release.FeatureLevel3)
+		for count := range 120 {
+			h.advanceWithGateways(term, time.Duration(count)*drift)
+			h.stopLeader(time.Second)
+			h.advanceWithGateways(gatewayReportInterval, time.Duration(count+1)*drift)
+			isDisputed = isDisputed || !h.getClockReport().EqualVT(&wire.ClockReport{})
+			nowError, latestError := h.readClockRange()
+			require.LessOrEqual(t, nowError, tolerance, "count=%d drift=%s", count, drift)
+			require.GreaterOrEqual(t, latestError, -tolerance, "count=%d drift=%s", count, drift)
+		}
+	}
+	require.True(t, isDisputed, "no election was disputed; remove that trigger from docs/known-issues.md")
 }
 
 func TestWitnessThatRanThroughTheOutageLetsARestartedGatewayLengthenIt(t *testing.T) {
