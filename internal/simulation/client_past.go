@@ -222,5 +222,7 @@ func (c *clientProcess) finishKeyHistories() error {
 	for _, setting := range c.keyHistories.settings.Settings {
 		setting.PeriodSeconds = 0
 	}
+	// With empty histories the cluster converges at once, which would end the repetitions before any group had the change.
+	c.sleepFor(5 * time.Second)
 	return nil
 }
