@@ -536,6 +536,8 @@ The earlier runs had a light recorded load beside an unrecorded heavy one, and e
 | the simulation's requests | up to 90% had moved to streams | the 12 clients use none, and up to 11 further ones use only streams |
 
 The added load first raised a seed's CPU time from 9.7 to 16 s (4 seeds). A third of that was the oracle, which built an error for each value that it compared. Without that, 60 seeds took 9 s each.
+All 38 planted defects of the simulation are still caught. The rarest, a gateway that accepts a leader's own term, showed in 2 of about 440 seeds. Dropping the tombstones in a move showed in none of 70, and is not planted.
+Two of those 440 seeds reported garbage, which was the simulation's own race: it stopped repeating the end of the histories before a group had received it.
 
 ### Results at peak load
 
@@ -548,6 +550,7 @@ Each run had 8 CPUs of one virtual machine, with at most 2% stolen unless its ro
 | `5e6d9970`, 2 | 3,360 | 9.57 s | **60 ms** | passed but for that | **1 of 47 purges left a copy; 249 groups degraded after 90 s** |
 | `53be8d11`, 2 | 4,870 | 9.38 s | none | passed | another process used the recorder's CPUs during the saturation |
 | `feb62017`, 3 | 2,570, with 8% stolen | 8.89 s | none | passed | none of 25 purges left a copy |
+| `d7a482b7`, 2 | 5,767 | 9.48 s | none | passed | none of 40 purges left a copy; healthy under the load about 55 s after the faults |
 
 The two equal saturations had 1,922 and 1,925 tasks per second. Edge processes, which repeat requests, took up to 14.5 s.
 
@@ -557,7 +560,7 @@ The first three runs failed, and the scenario was changed after them:
 |---|---|---|
 | A purge ends within 90 s of its start | The test was wrong: a reconciliation starts again with each root leader, and there was a fault every 6 s. | 90 s from the end of the load |
 | No copy outlasts `purge --wait` | **The product's.** By reading: a pass counts as complete although it skipped bodies that were held, or whose shard of pins was merged under a later floor. | fixed by `2f217dd2`, and an error again; `purge_leaves_held_copy` |
-| The cluster is healthy 90 s after the faults, under the load | **The product's**, and not traced. The degraded groups fell from 256 to 235 and rose to 255 again without a fault. | a known issue; the repair must end once the load has |
+| The cluster is healthy 90 s after the faults, under the load | **The product's.** The 249 groups were probably the defect of increments below; the 3 were not traced. | a known issue. The runs on `53be8d11` and `feb62017` ended the load first; since `d7a482b7` the first form is back. |
 | An expiry is at most 10 ms late | **The product's.** A put 0.6 s after a leader was paused was returned 32 and 60 ms after its TTL. | a known issue; 250 ms |
 
 ### Faults aimed at new mechanisms
@@ -565,10 +568,10 @@ The first three runs failed, and the scenario was changed after them:
 | mechanism and fault | result |
 |---|---|
 | Scoped tokens by group time; the issuing gateway's clock a day ahead | **A token with a TTL of 2 s still worked after 5 s.** Fixed by `d8d13fc8`; `gateway_clock_prolongs_scoped_token`. |
-| Erasure; a storage node restarts between the collection and the next pass | **The values stayed for over 80 s with a period of 30 s** (2 of 2 runs). The restart indexes the deleted copies again. |
+| Erasure; a storage node restarts between the collection and the next pass | **The values stayed for over 80 s with a period of 30 s** (2 of 2 runs). The restart indexes the deleted copies again. Fixed by `f7db2074`. |
 | Erasure; 8 power losses of all nodes, with moves and collection | passed, once |
 | A put that keeps its placement (`7e99c19f`); concurrent increments | **The cluster never became healthy, without any fault.** See below. |
 
 Scenarios with increments waited in vain for a healthy cluster. The first guess was the machine's overload, and the second that each fence turns slow third writes into reports of damage. Both were wrong: it also happened on idle CPUs, and without reconciliations.
 Four variants of the workload showed that only those with increments got `absent` from storage nodes. An increment's next attempt has another value but kept the last one's receipts, so their nodes were asked to verify a body that they had never stored, and each refusal counted as damage.
-Without those receipts, 85 such answers became 0. The runs at peak load from `5e6d9970` to `feb62017` had this defect, but the one on `7124e245` did not.
+Without those receipts, 85 such answers became 0, and `d7a482b7` fixed it. The runs at peak load from `5e6d9970` to `feb62017` had this defect, but the one on `7124e245` did not.

@@ -75,7 +75,6 @@ func TestPromisesAtPeakLoad(t *testing.T) {
 		logUse()
 		s.requireDeletedBodies()
 		t.Logf("after the faults, placement_groups is %+v", s.GetStatus().PlacementGroups)
-		s.stopBackground() // Under the load, the repair can stall, which is a known issue.
 		s.requireFullRepair()
 		s.requireEqualReplicas()
 		t.Logf("streams carried %d responses", driver.StreamedCount.Load())
