@@ -79,6 +79,11 @@ func checkBodies(t *testing.T, f *fixture, options segment.Options) {
 	for _, tenant := range f.Tenants {
 		for key, entry := range tenant.Entries {
 			require.True(t, hashes[entry.Hash], key)
+			if tenant.Level3 == nil {
+				hash, err := body.ParseHash(entry.Hash)
+				require.NoError(t, err)
+				require.True(t, store.Has(body.StorageID(hash)), key)
+			}
 		}
 	}
 }

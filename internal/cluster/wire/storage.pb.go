@@ -792,7 +792,9 @@ type MatchFingerprintsRequest struct {
 	// The body.SetDigest, under the first key, of the matches that the caller knows.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// If not 0, the request only asks whether the node would now serve one with this many fingerprints.
-	ProbedCount   uint32 `protobuf:"varint,5,opt,name=probed_count,json=probedCount,proto3" json:"probed_count,omitempty"`
+	ProbedCount uint32 `protobuf:"varint,5,opt,name=probed_count,json=probedCount,proto3" json:"probed_count,omitempty"`
+	// The caller has only audits to do, so the request yields to the others.
+	IsAudit       bool `protobuf:"varint,6,opt,name=is_audit,json=isAudit,proto3" json:"is_audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *MatchFingerprintsRequest) GetProbedCount() uint32 {
 		return x.ProbedCount
 	}
 	return 0
+}
+
+func (x *MatchFingerprintsRequest) GetIsAudit() bool {
+	if x != nil {
+		return x.IsAudit
+	}
+	return false
 }
 
 type MatchFingerprintsResponse struct {
@@ -963,13 +972,14 @@ const file_internal_cluster_wire_storage_proto_rawDesc = "" +
 	"\vdownload_id\x18\x02 \x01(\x06R\n" +
 	"downloadId\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
-	"durationMs\"\xbc\x01\n" +
+	"durationMs\"\xd7\x01\n" +
 	"\x18MatchFingerprintsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\rR\x06prefix\x12)\n" +
 	"\x10fingerprint_keys\x18\x02 \x03(\fR\x0ffingerprintKeys\x12\"\n" +
 	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12!\n" +
-	"\fprobed_count\x18\x05 \x01(\rR\vprobedCount\";\n" +
+	"\fprobed_count\x18\x05 \x01(\rR\vprobedCount\x12\x19\n" +
+	"\bis_audit\x18\x06 \x01(\bR\aisAudit\";\n" +
 	"\x19MatchFingerprintsResponse\x12\x1e\n" +
 	"\n" +
 	"references\x18\x01 \x01(\fR\n" +

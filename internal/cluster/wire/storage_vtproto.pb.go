@@ -306,6 +306,7 @@ func (m *MatchFingerprintsRequest) CloneVT() *MatchFingerprintsRequest {
 	r := new(MatchFingerprintsRequest)
 	r.Prefix = m.Prefix
 	r.ProbedCount = m.ProbedCount
+	r.IsAudit = m.IsAudit
 	if rhs := m.FingerprintKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -713,6 +714,9 @@ func (this *MatchFingerprintsRequest) EqualVT(that *MatchFingerprintsRequest) bo
 		return false
 	}
 	if this.ProbedCount != that.ProbedCount {
+		return false
+	}
+	if this.IsAudit != that.IsAudit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1419,6 +1423,16 @@ func (m *MatchFingerprintsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAudit {
+		i--
+		if m.IsAudit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ProbedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbedCount))
 		i--
@@ -1751,6 +1765,9 @@ func (m *MatchFingerprintsRequest) SizeVT() (n int) {
 	}
 	if m.ProbedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbedCount))
+	}
+	if m.IsAudit {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3497,6 +3514,26 @@ func (m *MatchFingerprintsRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAudit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAudit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5308,6 +5345,26 @@ func (m *MatchFingerprintsRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAudit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAudit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

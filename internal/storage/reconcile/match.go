@@ -38,11 +38,11 @@ func (r *Reconciler) MatchFingerprints(request *wire.MatchFingerprintsRequest) (
 	}
 	// The cost is that of the node's own bodies, however few the fingerprints are.
 	idCount := min(max(len(request.Fingerprints)/body.FingerprintSize, int(request.ProbedCount), int(r.copiesPerGroup.Load())), maxServedIDs)
-	if request.ProbedCount > 0 {
-		return &wire.MatchFingerprintsResponse{}, r.matchAdmission.answerProbe(idCount, r.config.Runtime.Now())
-	}
-	if err := r.matchAdmission.startMatch(idCount); err != nil {
+	if err := r.matchAdmission.admitRequest(request, idCount, r.config.Runtime.Now()); err != nil {
 		return nil, err
+	}
+	if request.ProbedCount > 0 {
+		return &wire.MatchFingerprintsResponse{}, nil
 	}
 	defer r.matchAdmission.finishMatch(idCount)
 	requested := fingerprintSet{values: appendFingerprints(nil, request.Fingerprints)}
@@ -205,7 +205,9 @@ func (r *Reconciler) fetchMatches(ctx context.Context, nodeID uint32, request *w
 	// A request has megabytes, so its repetitions by all waiting nodes would saturate the link of the node that is already slowest.
 	var probe *wire.MatchFingerprintsRequest
 	err := r.retryWhileBusy(ctx, func() (err error) {
+		request.IsAudit = r.hasOnlyAudits()
 		if probe != nil {
+			probe.IsAudit = request.IsAudit
 			if _, err = r.config.Source.MatchFingerprints(ctx, nodeID, probe, timeout); err != nil {
 				return err
 			}

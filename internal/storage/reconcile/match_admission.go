@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane/certkv/internal/cluster/rpc"
+	"github.com/corvane/certkv/internal/cluster/wire"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	maxServedIDs = 1 << 18
 	// After accepting a probe, the node refuses others until a request arrives, or for this long.
 	probeReservationTimeout = time.Second
+	// After refusing another request, the node refuses audits for this long, which exceeds that caller's longest delay.
+	auditDeferral = 3 * minBusyDelay << maxBusyDoublings
 )
 
 // matchAdmission bounds the MatchFingerprints calls in progress, and lets the refused callers return one at a time.
@@ -19,37 +22,36 @@ type matchAdmission struct {
 	mutex         sync.Mutex
 	servedIDCount int
 	reservedUntil time.Time
+	// contendedUntil is auditDeferral after the last refusal of a request that is no audit.
+	contendedUntil time.Time
 }
 
-func (a *matchAdmission) checkCapacityLocked(idCount int) error {
-	if a.servedIDCount+idCount > maxServedIDs {
-		return rpc.Errorf(rpc.CodeBusy, "matching %d more ids would exceed the limit of %d", idCount, maxServedIDs)
-	}
-	return nil
-}
-
-func (a *matchAdmission) answerProbe(idCount int, now time.Time) error {
+// isContended reports whether a pass that is no audit waits for the node.
+func (a *matchAdmission) isContended(now time.Time) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if now.Before(a.reservedUntil) {
-		return rpc.Errorf(rpc.CodeBusy, "the node awaits the request of an earlier probe")
-	}
-	err := a.checkCapacityLocked(idCount)
-	if err == nil {
+	return now.Before(a.contendedUntil)
+}
+
+// admitRequest fails with rpc.CodeBusy. Otherwise finishMatch must follow, unless request is a probe.
+func (a *matchAdmission) admitRequest(request *wire.MatchFingerprintsRequest, idCount int, now time.Time) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	isProbe := request.ProbedCount > 0
+	switch {
+	case request.IsAudit && now.Before(a.contendedUntil):
+		return rpc.Errorf(rpc.CodeBusy, "audits wait until no repair does")
+	case a.servedIDCount+idCount > maxServedIDs || isProbe && now.Before(a.reservedUntil):
+		if !request.IsAudit {
+			a.contendedUntil = now.Add(auditDeferral)
+		}
+		return rpc.Errorf(rpc.CodeBusy, "matching %d more ids would exceed the limit of %d, or precede an accepted probe", idCount, maxServedIDs)
+	case isProbe:
 		a.reservedUntil = now.Add(probeReservationTimeout)
-	}
-	return err
-}
-
-// startMatch must be followed by finishMatch, unless it fails.
-func (a *matchAdmission) startMatch(idCount int) error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	err := a.checkCapacityLocked(idCount)
-	if err == nil {
+	default:
 		a.servedIDCount, a.reservedUntil = a.servedIDCount+idCount, time.Time{}
 	}
-	return err
+	return nil
 }
 
 func (a *matchAdmission) finishMatch(idCount int) {

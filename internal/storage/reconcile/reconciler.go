@@ -135,9 +135,19 @@ func (r *Reconciler) HasOrders() bool {
 	return len(r.orders) > 0
 }
 
-// HasPendingRepair reports whether the node's repair, or its comparison for another member's, awaits its first pass.
-// One that has failed may be repeated indefinitely.
+// hasOnlyAudits is false also during an audit that other orders wait for, because it occupies one of the node's workers.
+func (r *Reconciler) hasOnlyAudits() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !slices.ContainsFunc(r.orders, func(candidate *order) bool { return !candidate.isAudit() })
+}
+
+// HasPendingRepair reports whether the node's repair, or its comparison for another member's, awaits its first pass,
+// or whether another member's waits for the node. A pass that has failed may be repeated indefinitely.
 func (r *Reconciler) HasPendingRepair() bool {
+	if r.matchAdmission.isContended(r.config.Runtime.Now()) {
+		return true
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	current := r.config.GetMap()
@@ -165,11 +175,13 @@ func (o *order) getFenceWait(current *clustermap.Map) time.Duration {
 // getAwaitedGroup returns the index group that must answer before an audit lists the others again, or 0. Other orders do not
 // wait, because the group's ranges may have a new owner, and the next audit is too late for them.
 func (o *order) getAwaitedGroup() uint32 {
-	if o.isRepair || o.isShared {
+	if !o.isAudit() {
 		return 0
 	}
 	return o.failedGroupID
 }
+
+func (o *order) isAudit() bool { return !o.isRepair && !o.isShared }
 
 func (o *order) isDue(now time.Time, current *clustermap.Map) bool {
 	switch {
