@@ -9,6 +9,7 @@ Each file records one design decision: the problem, every option with its number
 - [baseline](baseline.md): the first working commit, as the reference for gains
 - [roofline](roofline.md): the hardware limits of the main paths
 - [where-the-time-goes](where-the-time-goes.md): a profile of release 33871786
+- [targets](targets.md): each target after 33871786 as met, missed or not tried, and the leads that nobody followed
 - [library-review](library-review.md): what a reading of the libraries' code found
 - [release-compatibility](release-compatibility.md): feature levels, and releases in one cluster
 - [typed-commands](typed-commands.md): one type per command, and a storage id apart from the hash
