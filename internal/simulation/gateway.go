@@ -111,17 +111,21 @@ func (i requestInput) GetArrivalTime() time.Time         { return i.arrivalTime 
 // acceptRequest takes the place of the HTTP layers. The request waits in the socket while the process is paused.
 func (g *gatewayProcess) acceptRequest(tenantID uint64, serve func(*gateway.Operation)) {
 	input := requestInput{g.Now()}
-	runTask := func(task *eventloop.Task) { g.runRequest(task, input, tenantID, serve) }
+	runTask := func(task *eventloop.Task) { requireNoError(g.runRequest(task, input, tenantID, serve)) }
 	g.schedule(0, func() { g.deliverInput(func() { g.core.Loop.Go(runTask) }) })
 }
 
-func (g *gatewayProcess) runRequest(task *eventloop.Task, input inflight.Input, tenantID uint64, serve func(*gateway.Operation)) {
+// runRequest returns the error of the admission, after which it does not call serve.
+func (g *gatewayProcess) runRequest(task *eventloop.Task, input inflight.Input, tenantID uint64, serve func(*gateway.Operation)) error {
 	request := g.core.Begin(task, input, time.Now())
 	defer request.Close()
 	grant := clustermap.Grant{Tenant: clustermap.Account{ID: tenantID}}
 	_, _ = request.AcceptGrant(request.ShareGrant(grant)) // An expired request goes on, so that the core must refuse it.
-	requireNoError(request.Admit(grant.Tenant, nil, 1))
+	if err := request.Admit(grant.Tenant, nil, 1); err != nil {
+		return err
+	}
 	serve(request)
+	return nil
 }
 
 // presumeLeader sometimes directs the gateway to any node that believes that it leads the group of key, because among

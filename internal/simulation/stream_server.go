@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	gatewayadmission "github.com/corvane/certkv/internal/gateway/admission"
 	"github.com/corvane/certkv/internal/gateway/streamserver"
 	"github.com/corvane/certkv/internal/platform/eventloop"
 )
@@ -38,8 +39,12 @@ func (r *streamedRequest) RunTask(task *eventloop.Task) {
 			g.reportViolation(StreamDelivery, "request %s arrived with %d bytes that differ from its %d, or twice", header, len(received), len(call.body))
 		}
 		call.isServed = true
-		g.runRequest(task, r, call.tenantID, call.serve)
-		r.IsSuccessful = true
+		if err := g.runRequest(task, r, call.tenantID, call.serve); errors.Is(err, gatewayadmission.ErrAbandoned) {
+			header = []byte("abandoned") // A client that still waits for this response reports a violation.
+		} else {
+			requireNoError(err)
+			r.IsSuccessful = true
+		}
 	}
 	if !r.TryFinish(header, received) {
 		_, _ = r.StartResponse(task, header, len(received)).Write(received) // Close reports a failure to the client.
