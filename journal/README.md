@@ -194,6 +194,7 @@ Each file records one design decision: the problem, every option with its number
 - [index-write-cost](index-write-cost.md): buffered and packed secondary records, hints on demand, and the last profile of `writes`
 - [direct-waits](direct-waits.md): the gateway waits outside of the Go scheduler; batched cache reads and other losers
 - [suspected-regressions](suspected-regressions.md): uncached large gets, the hit rate and p99 of `dominant`, and one gateway's scaling, against 33871786
+- [final-figures](final-figures.md): every run against 33871786, the baseline and the peers
 - [disk-run](disk-run.md): 30 minutes from disk
 - [scale](scale.md): running at 600 nodes; its data and charts are in [scale/](scale)
 - [scale-0.1.0](scale-0.1.0.md): the scale of release 0.1.0

@@ -17,4 +17,4 @@ git worktree add ../baseline baseline && make -C ../baseline build && make build
 scripts/measure/compare-scores.py mixed:10000:38416 small:18221:70000 --binary bin/certkv --reference ../baseline/bin/certkv --work-directory "$(mktemp -d)"
 ```
 
-The current binary generates the load for both. The command takes about 10 minutes and needs 32 cores.
+[final-figures](final-figures.md) has a later comparison, with the script's present arguments. The current binary generates the load for both. The command takes about 10 minutes and needs 32 cores.
