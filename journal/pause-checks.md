@@ -76,6 +76,10 @@ Two clusters of 3 control and 3 storage nodes, without and with the change, were
 So a put costs 9% more without rounds and 3% more in full ones; at 2,000/s the noise hides the difference. Deletes were not measured.
 At first a full round left without its survey, which then followed the stores. Alternating runs of that version cost 0 to 13% at 10,000/s.
 
+The survey also hid the planted defect "collection without pins" (found in 0 of 5 runs). Its scenario paused every storage node and then requested a reconciliation, which now waited 1 s for the witnesses.
+The pause grew from 1.3 s to 2.5 s, so the nodes became suspect and their groups got other members. The scenario now pauses them once the epoch has advanced, and finds the defect in 4 of 4 runs.
+A wrong guess was that the puts' own survey timed out and made them store again: write deadlines, which skip it, changed nothing.
+
 ## What remains
 
 A pause of the gateway and of every node that answers equals no pause with one domain cut off. A pause that starts after the survey, includes the leader and causes no election delays the writes in flight, like SIGSTOP.

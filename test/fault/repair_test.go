@@ -71,9 +71,17 @@ func TestCollectionKeepsPinnedBodies(t *testing.T) {
 		endpoint, tenant := s.listEndpoints(gateways)[0], s.recorder.GetTenants()[0]
 		previousEpoch := s.GetStatus().Epoch
 
-		s.PauseNodes(storage...) // The pass cannot start before the puts.
 		reconcileResult := make(chan error, 1)
 		go func() { reconcileResult <- s.Admin.Call(t.Context(), http.MethodPost, "/v1/admin/reconcile", nil, nil) }()
+		// The fence follows the new epoch by 1 s. An earlier pause would delay the admin request, which surveys
+		// storage nodes, until they are suspect.
+		s.WaitForStatus("the epoch advances", func(status *admin.Status) error {
+			if status.Epoch <= previousEpoch {
+				return fmt.Errorf("epoch is %d, expected more than %d", status.Epoch, previousEpoch)
+			}
+			return nil
+		})
+		s.PauseNodes(storage...) // The pass cannot start before the puts.
 		s.WaitForStatus("the new epoch is fenced", func(status *admin.Status) error {
 			if status.EpochFloor <= previousEpoch {
 				return fmt.Errorf("epoch_floor is %d, expected more than %d", status.EpochFloor, previousEpoch)
