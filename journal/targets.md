@@ -80,23 +80,26 @@ The comment on `holder` names the order, and the first four are the price of a [
 
 ## The cost of requests
 
-| target, against 33871786 | verdict | evidence |
+The scores are from [docs/performance.md](../docs/performance.md#against-the-last-release), and [final-figures](final-figures.md) has their runs. **Every target for a score is missed.**
+
+| target, against 33871786 | verdict | further evidence |
 |---|---|---|
-| `small`: 3 times over streams, and 2 times over HTTP | **missed:** 1.9 to 2.4 times, and 1.4 to 1.7 | [full-size-scores](full-size-scores.md), [get-stages](get-stages.md) |
-| `writes`, `dominant`: 2 times | **missed:** `writes` 1.3 times over streams, and 1.0 over HTTP; 1.06 to 1.35 for both at a fixed rate | [get-stages](get-stages.md), [chosen-placement](chosen-placement.md) |
-| `mixed`, `large`, `cold`: 1.5 times | **missed:** `mixed` 1.2 to 1.6 times at equal rates; the others take 0.87 to 0.99 of the CPU time | [full-size-scores](full-size-scores.md), [bulk-bytes](bulk-bytes.md) |
-| `spread` on 600 nodes: 2.5 times | **not shown** | |
-| Half the p99 of `small` at 30,000/s | **missed** for gets, 7.0 ms against 6.5; met for puts in 3 of 5 runs, 16 to 18 ms against 38 | [get-stages](get-stages.md), [write-rounds](write-rounds.md) |
-| The limits hold up to 80% of saturation | **missed:** about 55% | [get-stages](get-stages.md) |
-| Against the best peer: 3 times on the mix, 2 on gets, 1.5 on puts | **not shown** | |
-| At most a tenth more memory | met on `writes`, and for the control and storage nodes on `small` | [get-stages](get-stages.md) |
+| `small`: 3 times over streams, and 2 times over HTTP | **missed:** 1.83 and 1.13 times | [get-stages](get-stages.md), [direct-waits](direct-waits.md) |
+| `writes`: 2 times | **missed:** 1.19 times over streams, and 0.92 over HTTP | [index-write-cost](index-write-cost.md) |
+| `dominant`: 2 times | **missed:** 1.22 times over HTTP. No rate passed in 1 of its 3 runs, and in 2 of 3 over streams. | [suspected-regressions](suspected-regressions.md) |
+| `mixed`, `large`, `cold`: 1.5 times | **missed:** 1.22 (1.36 over streams), 1.22 and 1.16 times | [bulk-bytes](bulk-bytes.md) |
+| `spread` on 600 nodes: 2.5 times | **missed:** 1.19 times | |
+| Half the p99 of `small` at 30,000/s | **missed** for gets: 5.9 ms over streams and 7.7 over HTTP, against 5.6. Puts: met over streams, 18 ms against 38; **missed** over HTTP, 20. | [write-rounds](write-rounds.md) |
+| The limits hold up to 80% of saturation | **missed:** 54 to 56% | |
+| Against the best peer: 3 times on the mix, 2 on 1 KiB gets, 1.5 on 1 KiB puts | **not shown** for the new code, which has no run of those. 35308bf missed all three: 1.3 to 2.0, 1.1 to 1.5, and 0.5 to 0.7 times. | |
+| At most a tenth more memory | about met on `small` and `writes`; **missed** by the gateways of `spread`, 17%, and the control nodes of `large` and `cold`, about 30% | |
 | Request counts as records, streams, one get path, chosen placement, a cluster-wide rate limit; each timed alone | built; some parts were timed only together | [request-count-records](request-count-records.md), [streams](streams.md), [get-path](get-path.md), [chosen-placement](chosen-placement.md), [cluster-rate-limit](cluster-rate-limit.md) |
 | A write round toward 2 ms of CPU time; cheaper read rounds | **not shown:** 1.4 ms, by another method than the 5 ms; a read round still takes about 280 µs | [control-rounds](control-rounds.md) |
-| One gateway scales to 16 cores | **not tried;** 4 cores give 1.9 to 2.4 times one | [get-path](get-path.md#scaling) |
+| One gateway scales to 16 cores | **missed:** 220,000 gets/s over streams, against 197,000 with 8 cores; over HTTP 94,000 against 162,000 | [suspected-regressions](suspected-regressions.md) |
 | Fewer passes over the bytes | met: 8 for a get in place of 12, and 26 for a put in place of 35 | [bulk-bytes](bulk-bytes.md) |
 | No extra round trips | **missed:** a large get takes 5.9 to 6.3, and a put of 5 MiB 5.3 in place of 4 | the same, [write-rounds](write-rounds.md) |
 | Streams and placements join the simulation and the fault tests before their tuning | met, but streams joined the simulation only afterwards | [checks-of-extensions](checks-of-extensions.md) |
-| Each miss has a profile, a roofline and the designs that lost | met for `small`, `writes`, `mixed`, `large` and `cold`; **missed** for `dominant`, `spread` and the peers | the files above |
+| Each miss has a profile, a roofline and the designs that lost | met for `small`, `writes`, `mixed`, `large` and `cold`; **missed** for `dominant`, `spread` and one gateway's scaling | the files above |
 
 ## Edge hosts
 
@@ -163,7 +166,7 @@ The figures are in [docs/edge.md](../docs/edge.md#figures), and the causes in [e
 | An independent tester aims faults at each new mechanism | met for those that the source lists; **not shown** for each pair of mechanisms | [independent-check](independent-check.md#faults-aimed-at-new-mechanisms) |
 | A record of HTTP, streams and edge processes at 70% of saturation keeps each promise | met, at a saturation of 2,570 to 5,767 requests/s; one expiry was 60 ms late, which is listed | [independent-check](independent-check.md#results-at-peak-load) |
 | Three earlier releases open whole; the upgrade rolls; format 4 has a fixture | met; frozen at 467ac71f | [release-compatibility](release-compatibility.md) |
-| Every figure is measured again, against 33871786, the baseline and the peers | **not shown** | |
+| Every figure is measured again, against 33871786, the baseline and the peers | met against the first two; **missed** for the peers' mix and 1 KiB rows, which are still of 35308bf | [final-figures](final-figures.md) |
 | The README's commands work in a fresh clone and from the archive; test durations are stated | met for the archive (`test/archive`) and the durations; a fresh clone is **not shown** here | |
 | CI, `make test-all`, 5,000 new seeds and the findings' scripts on the last commit | **not shown** here: they follow this file | |
 | Each open bug has a test that CI expects to fail | **missed:** 30 of the 51 rows have none, 12 of them proven or accepted cases | [known issues] |
@@ -180,6 +183,7 @@ The figures are in [docs/edge.md](../docs/edge.md#figures), and the causes in [e
 | gateway | A loop per core; pooled buffers and writes; large values on a stream without a copy | [get-path](get-path.md#not-built), [direct-waits](direct-waits.md#what-is-left) |
 | | Stalls of 20 to 60 ms at 88,000/s; the prefaulter's 9 to 13% | [get-stages](get-stages.md#what-is-left) |
 | | The cache's misses of large values; kernel TLS; fetching from all three members. Our own TLS record layer gains only 4%. | [bulk-bytes](bulk-bytes.md) |
+| | The get p99 of `dominant`, one gateway's scaling, and cache shares that follow the saved cost per byte | [suspected-regressions](suspected-regressions.md) |
 | | The index leader as the writer, for many small gateways | [chosen-placement](chosen-placement.md) |
 | overload | Refusing old waiters for a turn; a stream's limit by work; a class for each tenant's new HTTPS connections | [cheap-overload](cheap-overload.md), [load-control](load-control.md#what-remains) |
 | repair | The sort in `collectEntries`, a third of a burst late in a repair; fewer scrubs around a snapshot; a limit at the root group; restarts at low priority | [background-bursts](background-bursts.md) |
