@@ -12,3 +12,6 @@ That comparison also ends the halt when only the leader's side is declared lost,
 **Cost.** From feature level 2 on, an entry of the root group carries its leader's wall clock, in 8 bytes. No decision depends on it.
 
 **Test.** `TestHaltNamesBothHistoriesAndEndsWithTheNewestDisks`.
+
+**The script** long kept the history that ends first, a rule that [the manual had withdrawn](halt-times-invert-histories.md). That held only while a rolled-back group went on logging its time.
+Since a restarted leader's clock waits for its witnesses, such a group ends at the time of its backup. The script now chooses as the manual does, and checks the members and the end time of the intact history.

@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
 """Four of 5 control disks are rolled back while the intact c0 is paused. When it resumes, the index group halts.
 
-To keep the entries from before the rollback, all voters but those of the history that ends first, which must be
-that of c0, are declared lost. Fails if the acknowledged puts from before the rollback are then absent.
+To keep the entries from before the rollback, the operator follows the manual, and declares all voters lost but those of
+c0's history. Fails if the status lists another node in that history, if its end time is not between the puts and the pause,
+or if the acknowledged puts from before the rollback are then absent.
 With CERTKV_OMIT_TRIGGER=1, their rolling restart follows the rollback, so that they have the higher term and win the election.
 """
 import os
 import re
 import signal
 import time
+from datetime import datetime
 
 from cluster import (FIRST_INDEX_GROUP, Cluster, are_all_correct, assert_behavior, make_values, require_setup, run_scenario,
                      wait_until)
@@ -37,6 +39,7 @@ def check_scenario():
             cluster.save_data_directory(name, "backup")
         cluster.start_nodes(*names)
         cluster.require_healthy()
+        load_start_time = int(time.time())
         for key, value in expected.items():
             cluster.client.load_value(key, value)
         if not IS_TRIGGER_OMITTED:
@@ -46,6 +49,7 @@ def check_scenario():
         cluster.kill_nodes(*ROLLED_BACK_NAMES)
         time.sleep(3)
         cluster.signal_node(INTACT_NAME, signal.SIGSTOP)
+        pause_time = time.time()
         for name in ROLLED_BACK_NAMES:
             cluster.restore_data_directory(name, "backup")
         cluster.start_nodes(*ROLLED_BACK_NAMES)
@@ -60,8 +64,11 @@ def check_scenario():
         conflict = find_conflict(cluster)
         require_setup(conflict, "the status no longer reports the conflict")
 
-        kept_names, _ = min(re.findall(HISTORY_PATTERN, conflict[0]), key=lambda history: history[1])
-        lost_names = [name for name in names if name not in kept_names.split(", ")]
+        end_times = dict(re.findall(HISTORY_PATTERN, conflict[0]))
+        assert_behavior(INTACT_NAME in end_times, f"expected a history of {INTACT_NAME} alone in status={conflict[0]!r}")
+        end_time = datetime.fromisoformat(end_times[INTACT_NAME]).timestamp()
+        assert_behavior(load_start_time <= end_time <= pause_time, f"expected an end from {load_start_time=} to {pause_time=} in status={conflict[0]!r}")
+        lost_names = [name for name in names if name != INTACT_NAME]
         cluster.kill_nodes(*lost_names)
         cluster.declare_lost(*lost_names)
         read_counts = cluster.client.wait_for_reads(expected, 25)

@@ -2,7 +2,7 @@
 """All 5 control nodes start on a backup by mistake. Four return to their newest disks and serve. c0 starts later on the restored one.
 
 To keep the puts from before the rollback, the operator follows the manual, and keeps the history of the nodes on their newest disks.
-Fails if those puts are then unreadable. That history ends last here, and first in halt_names_rolled_back_witness.py.
+Fails if those puts are then unreadable. That history ends last here.
 """
 import re
 import time
