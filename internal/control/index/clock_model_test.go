@@ -432,11 +432,31 @@ func TestExpiryFollowsTrueTime(t *testing.T) {
 	}
 }
 
-// With these seeds, the one gateway that matched the drifted group goes wrong, and the right ones must outvote it.
-func TestGatewaysThatSeemWrongAfterADriftStillDissent(t *testing.T) {
+// With these seeds, the one gateway that matched the group's small steps goes wrong, and the right ones must outvote it.
+func TestRightGatewaysOutvoteOneThatSharedTheSmallSteps(t *testing.T) {
 	for _, seed := range []uint64{93, 352, 529, 532, 660} {
 		m := newClockModel(t, seed)
 		m.accumulateDrift()
 		m.runPhase(wrongVoters)
 	}
+}
+
+// A slow drift, unlike steps, makes the right gateways count as wrong. The one that drifted along then goes wrong.
+func TestGatewaysThatSeemWrongAfterADriftStillDissent(t *testing.T) {
+	m := newClockModel(t, 0)
+	m.gateways = make([]modelNode, 3)
+	for range 6 {
+		m.runFor(2 * gatewayReportInterval)
+		m.advanceClock(10 * time.Minute)
+		m.drift += 500 * time.Millisecond
+		m.setSharedOffset(m.drift, 1)
+	}
+	m.runFor(time.Minute)
+	require.Equal(t, []uint32{firstGatewayID + 1, firstGatewayID + 2}, m.getAcceptedClock().WrongNodeIds)
+
+	m.setSharedOffset(time.Hour, 0)
+	m.gateways[0].offset = 40 * time.Second
+	m.restartVoters(3 * time.Second)
+	m.runFor(45 * time.Second)
+	m.correctClocks()
 }
