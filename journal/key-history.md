@@ -32,6 +32,8 @@ Each range stores the time since which it has every change. An earlier `as_of` g
   read a put at an `as_of` 2 s before it was sent. Now such a change adds an interval for its range, from group time to the latest time that may be true, in which reads get 410.
   Recording it under the latest time would be wrong if the clocks were ahead; a reset would lose the undo just when it is needed; and refusing the writes would make history cost availability.
   A single interval per tenant failed in the simulation: two events hid the time between them, which had been readable.
+  Short outages cause such intervals too, which we had not expected. In `TestRandomFaultsWithExtensions`, a restart of all nodes left one of 2 s with both drivers, and 42 and 22 reads in it got 410.
+  By the code, `measureOutage` returns an unbounded time until it has a gateway's sample and the witnesses' answers, and writes apply meanwhile. Not tried: delaying the writes of tenants with a history for that moment.
 
 ## Quota
 

@@ -75,7 +75,7 @@ The comment on `holder` names the order, and the first four are the price of a [
 | Writes with one damaged replica and one that is down | **missed:** not built | [entry-checksums](entry-checksums.md#writes-with-one-wrong-replica-and-one-that-is-down) |
 | A stalled download delays no restart; late input resets no response | **missed:** up to 10 minutes; met | [its note](bugs/stalled-download-blocks-gateway-restart.md), [its note](bugs/close-resets-last-response.md) |
 | A starved gateway fails before 9 s | met: 6.1 s | [load-control](load-control.md) |
-| The scripts pass unchanged | **missed:** those of the repair and the expiry fail in about 1 of 4 runs, and `domain_loss_under_load` in 2 of 2 on 8 cores | [known issues] |
+| The scripts pass unchanged | **missed:** those of the repair and the expiry fail in about 1 of 4 runs, and `domain_loss_under_load` in 2 of 2 on 8 cores (it passed its one run on 32) | [known issues] |
 | Histories under these events keep every promise | met under overload; **not tried** for a domain's loss at a recorded peak load | [load-control](load-control.md), [independent-check](independent-check.md#what-is-promised-and-what-checks-it) |
 
 ## The cost of requests
