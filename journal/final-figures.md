@@ -12,6 +12,30 @@
 
 The new generator loads every variant, because the release's stalls in its own collections ([get-stages](get-stages.md)). That raises the release's rates, and lowers the ratios.
 
+## Targets
+
+| target | result |
+|---|---|
+| `small`: 3 times over streams, 2 over HTTP | missed: 1.83 and 1.13 |
+| `writes`: 2 times | missed: 1.19 over streams, 0.92 over HTTP. At the equal rate of 15,600/s, the medians are 1.28 and 1.09. |
+| `dominant`: 2 times | missed: 1.26 and 1.11 |
+| `mixed`, `large`, `cold`: 1.5 times | missed: 1.27 (1.25 over streams), 1.22 and 1.16 |
+| `spread`: 2.5 times | missed: 1.19 |
+| half the p99 of `small` at 30,000/s | gets missed: 1.05 times over streams, 1.38 over HTTP. Puts met over streams, 0.47, and missed over HTTP, 0.53. |
+| 80% of saturation within the limits | missed: 54% and 56%, where the release has 64% |
+| the mix: 3 times the best peer | not run |
+| 1 KiB gets: 2 times | missed: 1.5, and 0.9 multiplexed |
+| 1 KiB puts: 1.5 times | missed: 0.8 against NATS, whose client multiplexes, and 0.5 multiplexed. Against PostgreSQL without pipelining it is 1.8. |
+| one gateway on 16 cores | missed: 5 times one core over HTTP, 1.6 over streams |
+| at most a tenth more memory | about met on `small`, `writes`, `mixed` and `dominant`; missed on `spread`, `large` and `cold`, and by the gateway after an overload of `mixed` over streams (15%) |
+
+## Findings
+
+- **The compiler's profile gains nothing measurable:** a median of 1% in five pairs, from -11% to 5%.
+- **`spread` saves nothing on the control nodes** (203 µs against 201), while its put p99 falls from 44 ms to 18. The guess is that the short rounds spend the saving; it was not tested.
+- **`writes` worsens with the cluster's age,** more than the release does: over HTTP it passed 24,400/s in the first round, and 12,500 and 15,600 later.
+- Two suspected regressions depended on the host or the order of runs: uncached 4 MiB gets, and HTTP on 16 cores. [suspected-regressions](suspected-regressions.md) has their examination.
+
 ## Runs
 
 R is the reference over HTTP, H the candidate over HTTP, and S the candidate over streams. Lines are in the order of their runs.
@@ -61,6 +85,46 @@ S 31.3+ 9344 (8.2/36); 39.1+ 10367 (8.4/40); 48.8- 10825 (13.7/48); 61- 11649 (2
 R 25+ 7200 (5.0/37); 31.3+ 6983 (6.7/39); 39.1+ 7704 (7.4/39); 48.8+ 7796 (9.3/42); 61- 8961 (16.8/53); 76.3- 10451 (285/328)
 H 31.3- 7076 (32/307)
   after two rounds: R 1781/1251/287 MiB, H 1753/1266/227, S 2042/1172/235; steal at most 0.1%
+```
+
+### `mixed`, `dominant`, the profile, one gateway and the peers: 55521b9e
+
+```
+mixed against 33871786
+R 31.3+ 6339 (9.5/39); 39.1+ 7023 (8.4/42); 48.8- 7753 (12.0/43); 61- 8966 (23/64)
+H 39.1+ 9133 (7.2/40); 48.8+ 9419 (8.8/42); 61- 9739 (19.2/59); 76.3- 10940 (412/463)
+S 39.1+ 10893 (7.7/39); 48.8- 10360 (17.5/52); 61- 12305 (274/332)
+R 31.3+ 7765 (4.6/37); 39.1+ 7427 (6.4/40); 48.8- 7393 (14.5/47); 61- 8318 (71/120)
+H 39.1+ 8674 (7.2/40); 48.8+ 9617 (7.6/40); 61- 9571 (12.1/45); 76.3- 10123 (358/418)
+S 39.1- 9090 (10.4/45); 48.8- 9643 (15.0/47); 31.3+ 9313 (7.4/39)
+R 31.3+ 6622 (5.9/39); 39.1+ 7521 (5.4/39); 48.8- 6991 (20/56); 61- 8425 (123/177)
+H 39.1+ 8648 (7.4/40); 48.8+ 8831 (9.3/42); 61- 9157 (17.3/56); 76.3- 9610 (668/709)
+S 39.1- 7515 (13.1/67); 48.8- 9498 (31/174, 5 errors); 31.3- 8172 (21/170); 25- 7415 (18.9/210); 20- 6391 (11.0/166)
+  median scores: R 71/31/33 us, client 71; H 60/21/25, 61; S 54/25/29, 60; at the end R 1808/1422/291 MiB, H 1758/1218/241, S 1913/1231/330; steal at most 0.1%
+  The storage nodes took 29 to 50 us in the last line. Three clusters shared a disk with about 77 GB free, whose use was not recorded.
+dominant against 33871786
+R 15+ 5720 (7.2/41); 18.8+ 6110 (8.1/44); 23.4+ 6374 (7.7/42); 29.3- 5445 (721/741); 36.6- 5878, overloaded
+H 15+ 6780 (8.7/32); 18.8+ 6427 (9.0/35); 23.4+ 7353 (9.4/44); 29.3- 6281 (713/672); 36.6- 6497, overloaded
+S 15+ 7471 (8.8/31); 18.8- 7219 (10.2/35); 23.4+ 8303 (9.7/43); 29.3- 7904 (11.1/44); 36.6- 8217 (12.3/43)
+R 15+ 5424 (7.1/41); 18.8+ 5837 (7.7/42); 23.4- 5371 (20/54); 29.3- 5748 (406/432)
+H 15+ 5815 (9.8/32); 18.8+ 6493 (10.0/44); 23.4- 6705 (13.7/47); 29.3- 6380 (285/218)
+S 15+ 6884 (9.6/31); 18.8+ 7361 (9.7/33); 23.4- 7962 (10.4/43); 29.3- 7957 (11.7/45)
+R 15+ 5186 (7.0/40); 18.8+ 5429 (8.4/43); 23.4- 5544 (22/53); 29.3- 5184 (440/471)
+H 15+ 6003 (9.2/31); 18.8+ 6290 (9.5/42); 23.4- 6584 (11.6/47); 29.3- 5746 (889/848)
+S 15+ 6658 (9.2/32); 18.8- 6653 (10.5/36); 23.4- 6776 (13.1/47, 1 error)
+  median scores: R 77/54/40 us, client 210, 1661/1318/243 MiB; H 72/54/29, 210, 1688/1043/204; S 55/51/30, 195, 1734/1096/213; no steal
+small with 300,000 keys at 68,750/s over HTTP, no steal
+-pgo=off    23754, 24925, 22302, 21908, 20781
+default.pgo 24184, 25067, 19893, 22999, 21018
+one gateway on 1, 2, 4, 8 and 16 cores, no steal
+streams 158478, 250229, 252075, 255182, 246277 gets/s; gateway 85, 66, 64, 44, 22% busy; generators 20 to 33%
+HTTP     54576,  74473, 145862, 203133, 270953 gets/s; gateway 100, 91, 82, 79, 60% busy; generators 33 to 70%
+peers, steal 1.5%
+get-1k certkv 25347,29138,31488 63826/s; etcd 10801,11245,12114; postgresql 18279,19560,19447; nats 4489,4742,5642
+  multiplexed: certkv 59259,61892,73122 92581/s; postgresql 66790,69878,73803 517086/s
+put-1k certkv 7677,5845,5791 37963/s; etcd 5173,4900,4943; postgresql 3459,3200,3163; nats 7115,7642,8133
+  multiplexed: certkv 7178,6038,6128 34935/s; postgresql 13482,12990,10903 14351/s
+mix: certkv refused a put of the preload after 10 s, as in the first pass below
 ```
 
 ### Large values against the peers: 8ce0fe48, runs of 3 s

@@ -86,8 +86,8 @@ The scores are from [docs/performance.md](../docs/performance.md#against-the-las
 |---|---|---|
 | `small`: 3 times over streams, and 2 times over HTTP | **missed:** 1.83 and 1.13 times | [get-stages](get-stages.md), [direct-waits](direct-waits.md) |
 | `writes`: 2 times | **missed:** 1.19 times over streams, and 0.92 over HTTP | [index-write-cost](index-write-cost.md) |
-| `dominant`: 2 times | **missed:** 1.22 times over HTTP. No rate passed in 1 of its 3 runs, and in 2 of 3 over streams. | [suspected-regressions](suspected-regressions.md) |
-| `mixed`, `large`, `cold`: 1.5 times | **missed:** 1.22 (1.36 over streams), 1.22 and 1.16 times | [bulk-bytes](bulk-bytes.md) |
+| `dominant`: 2 times | **missed:** 1.11 times over HTTP, and 1.26 over streams | [suspected-regressions](suspected-regressions.md) |
+| `mixed`, `large`, `cold`: 1.5 times | **missed:** 1.27 (1.25 over streams), 1.22 and 1.16 times | [bulk-bytes](bulk-bytes.md) |
 | `spread` on 600 nodes: 2.5 times | **missed:** 1.19 times | |
 | Half the p99 of `small` at 30,000/s | **missed** for gets: 5.9 ms over streams and 7.7 over HTTP, against 5.6. Puts: met over streams, 18 ms against 38; **missed** over HTTP, 20. | [write-rounds](write-rounds.md) |
 | The limits hold up to 80% of saturation | **missed:** 54 to 56% | |
