@@ -87,8 +87,9 @@ type testNode struct {
 	fetchCount     int
 	matchedBytes   int // of its answers to MatchFingerprints
 	busyMatchCount int // the number of MatchFingerprints calls to refuse
-	// refusedMatchSizes has the bytes of fingerprints in each of those calls.
+	// refusedMatchSizes and refusedAuditMarks have the bytes of fingerprints and IsAudit of each of those calls.
 	refusedMatchSizes []int
+	refusedAuditMarks []bool
 	onFetch           func(attachment []byte)
 
 	damagedRootNodeID uint32 // its root replica has the node's map, whatever that is
@@ -232,6 +233,7 @@ func (c *testCluster) MatchFingerprints(_ context.Context, nodeID uint32, reques
 	if source.busyMatchCount > 0 {
 		source.busyMatchCount--
 		source.refusedMatchSizes = append(source.refusedMatchSizes, len(request.Fingerprints))
+		source.refusedAuditMarks = append(source.refusedAuditMarks, request.IsAudit)
 		return nil, rpc.Errorf(rpc.CodeBusy, "busy")
 	}
 	response, err := source.Reconciler.MatchFingerprints(request)

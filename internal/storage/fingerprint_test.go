@@ -104,6 +104,18 @@ func TestNodeMatchesOneLargeRequestAtATimeAndPassesWithFingerprintsWaitForIt(t *
 	require.Equal(t, []int{body.FingerprintSize, 0, 0, 0, 0, 0, 0, 0}, source.refusedMatchSizes, "only probes follow a refusal")
 }
 
+func TestAuditWithFingerprintsYieldsForABoundedTime(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.putKey("a", newBody(1, 10), 1, 2, 3)
+	c.fence()
+	source, orders := c.nodes[2], c.buildOrders(c.current.EpochFloor)
+	source.busyMatchCount, orders[0].IsRepair = 100, false
+	c.nodes[1].exchangeHeartbeat(orders...)
+	c.nodes[1].runDueBatches()
+	require.True(t, source.refusedAuditMarks[10])
+	require.False(t, source.refusedAuditMarks[99])
+}
+
 func TestUnsortedFingerprintsAreInvalid(t *testing.T) {
 	first, second := body.Fingerprint{2}, body.Fingerprint{1}
 	request := &wire.MatchFingerprintsRequest{Prefix: body.Prefix{}.Encode(), Fingerprints: append(first[:], second[:]...)}

@@ -23,6 +23,8 @@ const (
 	minMatchTimeout        = 2 * time.Second
 	// The peer hashes each of its bodies, under a throttle that its own passes share.
 	matchTimeoutPerFingerprint = 200 * time.Microsecond
+	// An audit yields to repairs for at most this long, because its collection may have to make room on a disk.
+	maxAuditYield = time.Minute
 )
 
 // MatchFingerprints serves wire.MatchFingerprints. It fails with rpc.CodeBusy while it serves too many others, which would
@@ -202,10 +204,11 @@ func (r *Reconciler) fetchMatches(ctx context.Context, nodeID uint32, request *w
 		return nil, false
 	}
 	var response *wire.MatchFingerprintsResponse
+	startedAt := r.config.Runtime.Now()
 	// A request has megabytes, so its repetitions by all waiting nodes would saturate the link of the node that is already slowest.
 	var probe *wire.MatchFingerprintsRequest
 	err := r.retryWhileBusy(ctx, func() (err error) {
-		request.IsAudit = r.hasOnlyAudits()
+		request.IsAudit = r.config.Runtime.Now().Sub(startedAt) < maxAuditYield && r.hasOnlyAudits()
 		if probe != nil {
 			probe.IsAudit = request.IsAudit
 			if _, err = r.config.Source.MatchFingerprints(ctx, nodeID, probe, timeout); err != nil {

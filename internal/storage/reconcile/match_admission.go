@@ -26,13 +26,6 @@ type matchAdmission struct {
 	contendedUntil time.Time
 }
 
-// isContended reports whether a pass that is no audit waits for the node.
-func (a *matchAdmission) isContended(now time.Time) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return now.Before(a.contendedUntil)
-}
-
 // admitRequest fails with rpc.CodeBusy. Otherwise finishMatch must follow, unless request is a probe.
 func (a *matchAdmission) admitRequest(request *wire.MatchFingerprintsRequest, idCount int, now time.Time) error {
 	a.mutex.Lock()

@@ -27,9 +27,9 @@ func TestAuditsYieldToARefusedRepair(t *testing.T) {
 	audit, repair := &wire.MatchFingerprintsRequest{IsAudit: true}, &wire.MatchFingerprintsRequest{}
 	require.NoError(t, admission.admitRequest(audit, maxServedIDs, now))
 	require.Error(t, admission.admitRequest(audit, 1, now))
-	require.False(t, admission.isContended(now))
+	admission.finishMatch(maxServedIDs)
+	require.NoError(t, admission.admitRequest(audit, maxServedIDs, now), "a refused audit defers none")
 	require.Error(t, admission.admitRequest(repair, 1, now))
-	require.True(t, admission.isContended(now))
 	admission.finishMatch(maxServedIDs)
 	require.Error(t, admission.admitRequest(audit, 1, now))
 	require.NoError(t, admission.admitRequest(repair, 1, now))

@@ -142,12 +142,9 @@ func (r *Reconciler) hasOnlyAudits() bool {
 	return !slices.ContainsFunc(r.orders, func(candidate *order) bool { return !candidate.isAudit() })
 }
 
-// HasPendingRepair reports whether the node's repair, or its comparison for another member's, awaits its first pass,
-// or whether another member's waits for the node. A pass that has failed may be repeated indefinitely.
+// HasPendingRepair reports whether the node's repair, or its comparison for another member's, awaits its first pass.
+// One that has failed may be repeated indefinitely.
 func (r *Reconciler) HasPendingRepair() bool {
-	if r.matchAdmission.isContended(r.config.Runtime.Now()) {
-		return true
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	current := r.config.GetMap()
