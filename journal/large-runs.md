@@ -117,7 +117,7 @@ The same question, with those two changes, the [gate's comparison](snapshot-file
 
 The repair copied 500,000 to 680,000 bodies/s, and had copied 98% after 8 minutes. **Its last confirmations took until minute 15.6,** and 49 placement groups were left when the load ended in minute 14.
 So it missed my condition by 80 s. I counted the run as survived all the same, because the copies were there and the cause was clear: the hourly audits of 75 nodes queued at the few slow machines, with the same rank as the repair's comparisons.
-A node now refuses audits for a few seconds after it has refused a repair, and raises its floor meanwhile. The first version marked each pass, so three waiting audits could have held all workers of a node that had a repair to do; the mark now says that the caller has nothing but audits.
+A node now refuses audits for a few seconds after it has refused a repair,. A review then found that an audit could wait for a whole repair, although its collection may have to free a disk, so it yields for a minute at most. The first version marked each pass, so three waiting audits could have held all workers of a node that had a repair to do; the mark now says that the caller has nothing but audits.
 
 A second measurement that I started 0.3 s before the first had saved its record of writes reported a wrong answer in its first get. With the record, that shard ran for 70 s without one.
 
@@ -125,6 +125,21 @@ A second measurement that I started 0.3 s before the first had saved its record 
 
 Do 2 billion distinct keys on 600 storage nodes serve 320,000 requests/s through the same faults, and what is the highest rate? The smallest cluster is five times the fourth run's, with fewer and larger gateways and generators:
 90 control machines and 24 gateways of 5 cores, 120 storage machines of 2, and 16 generators of 5.
+
+878bea38 ran for 45 minutes on 890 cores, which cost 664 core-hours. `docs/scale.md` has the tables. The fill took 4 minutes, and the first reconciliation of 6 billion copies 6.7.
+**The data was safe and clients were served, but the latencies and the repair missed their targets.**
+
+- **The network was the first limit.** The probe's p50 rose from 9 ms without load to 37 with it, and its p99 from 45 to 168; at a fifth they were 10 and about 30. A gateway handled 36,000 packets/s, and its tunnel used more CPU time than certkv.
+  A request cost 430 µs. Steal was 3 to 5% by role, and up to 28% on single machines, of which every request meets more than at a fifth. I did not find out which machines caused the 1 to 2.5% of refusals.
+- **The repair fed itself.** With 14% of the storage machines' time idle on average and about half of a sample of 20 at 0 to 10%, up to 28 nodes were suspect at a time, and a few were declared dead.
+  Each return requires passes for all of that node's groups, so the degraded ones rose from 8,741 to 12,335 while the copying went on at 1 to 2.5 million bodies/s. Up to 38 groups were briefly unwritable, and 7 had no holder that counted as up.
+  **The rising floor probably contributed:** five nodes on a machine each claim a quarter of a core, beside the requests and the tunnel. That was not separated from the other causes. A planned node has five times the cores.
+- **Confirmation is the long part.** The copies were complete after about 13 minutes. Groups were confirmed at 10/s under load and 35/s without, falling to 5/s at the end. I stopped with 400 left, 22 minutes after the repair began.
+- At 640,000/s, with a domain lost and 5,700 groups degraded, 533,000/s were answered in the first 10 s and 565,000 in the next 20. No answer was wrong, and none of 48,266 calls failed. So an overload does not collapse at this size.
+
+The audits' deferral was in this run, with a raised floor for any contended node, which is gone. Its gain was not measured alone.
+
+Next: a node that returns from a short suspicion should owe a pass only for the writes that it missed, and the floor should follow the machine's cores and not each process's.
 
 ## 10 billion keys on 1,000 storage nodes
 

@@ -140,7 +140,9 @@ The figures are in [docs/edge.md](../docs/edge.md#figures), and the causes in [e
 | A fifth at full density: no wrong answer, and no failed call | met in all four runs | [large-runs](large-runs.md) |
 | Its p99 is within 5 and 20 ms of the probe's, and at most twice that during the repair | **missed:** in the third run, gets took 41 to 97 ms, and 61 to 195 during the repair, beside a probe's 36 to 62 | the same |
 | Its repair finishes | met in the fourth run after 15.6 minutes, but 80 s after the load's end | the same |
-| 2 billion keys on 600 nodes at 320,000 requests/s through those faults; 1 million requests/s | see [the run at full size](large-runs.md#the-run-at-full-size) | |
+| 2 billion keys on 600 nodes at 320,000 requests/s through those faults: no wrong answer, and no failed call | met; 1.5% of the requests without retries failed, and 2 recorded replies took over 12 s | [docs/scale.md](../docs/scale.md#the-required-size) |
+| Its p99 follows the probe's, and its repair finishes | **missed:** 290 ms at best, beside 114; 400 placement groups were unconfirmed after 22 minutes | [large-runs](large-runs.md#the-run-at-full-size) |
+| 1 million requests/s | **missed:** 555,000 of 640,000 offered, during the repair | the same |
 
 ## Features for tenants and operators
 
@@ -167,7 +169,7 @@ The figures are in [docs/edge.md](../docs/edge.md#figures), and the causes in [e
 | A record of HTTP, streams and edge processes at 70% of saturation keeps each promise | met, at a saturation of 2,570 to 5,767 requests/s; one expiry was 60 ms late, which is listed | [independent-check](independent-check.md#results-at-peak-load) |
 | Three earlier releases open whole; the upgrade rolls; format 4 has a fixture | met; frozen at 467ac71f | [release-compatibility](release-compatibility.md) |
 | Every figure is measured again, against 33871786, the baseline and the peers | met against the first two; **missed** for the peers' mix and 1 KiB rows, which are still of 35308bf | [final-figures](final-figures.md) |
-| The README's commands work in a fresh clone and from the archive; test durations are stated | met for the archive (`test/archive`) and the durations; a fresh clone is **not shown** here | |
+| The README's commands work in a fresh clone and from the archive; test durations are stated | met, except that `make test` ran only in CI's fresh clone | |
 | CI, `make test-all`, 5,000 new seeds and the findings' scripts on the last commit | **not shown** here: they follow this file | |
 | Each open bug has a test that CI expects to fail | **missed:** 30 of the 51 rows have none, 12 of them proven or accepted cases | [known issues] |
 
@@ -188,6 +190,7 @@ The figures are in [docs/edge.md](../docs/edge.md#figures), and the causes in [e
 | overload | Refusing old waiters for a turn; a stream's limit by work; a class for each tenant's new HTTPS connections | [cheap-overload](cheap-overload.md), [load-control](load-control.md#what-remains) |
 | repair | The sort in `collectEntries`, a third of a burst late in a repair; fewer scrubs around a snapshot; a limit at the root group; restarts at low priority | [background-bursts](background-bursts.md) |
 | | A recent pass for a failed third write; fingerprints in a node's index; the refusals at a repair's start | [repair-at-density](repair-at-density.md#not-built) |
+| | A pass after a short suspicion only for the missed writes; a repair's floor by machine | [large-runs](large-runs.md#the-run-at-full-size) |
 | | Resuming within a file; a faster confirmation of a new voter | [snapshot-files](snapshot-files.md#not-built) |
 | moves, backups | Backups by key range, so that no part lists all keys | [large-runs](large-runs.md#10-billion-keys-on-1000-storage-nodes) |
 | | Useless moves by load during an import; each move copies all stored results of its tenant | [range-moves](range-moves.md#rounds) |
