@@ -37,6 +37,10 @@ A gateway whose clock has stepped in this term is measured as before.
 
 `TestSmallStepsAgainstRightGatewaysDoNotAddUp` makes 16 steps of each of 6 sizes, at elections, after them and in one term.
 
+The reference opened a gap, which 1 of 3,000 seeds of the clock model found. A right gateway can now be 3.5 s behind the group without a logged error, but a new leader dropped times over 2 s before its own start.
+After an outage of under 1.5 s nobody then disputed control clocks that had jumped by 40 s, and keys expired early. The limit is now 3.5 s, so such an election is disputed like a slower one.
+6,000 of those seeds pass, and 1,500 of each kind of run. The same change had also left the pinned seeds of `TestGatewaysThatSeemWrongAfterADriftStillDissent` without their trigger, which a planted defect showed.
+
 ## An outage that only storage nodes ran through
 
 | option | verdict |

@@ -106,7 +106,7 @@ func (l *Leader) interpretSamples(timesMs gatewayTimes) gatewayReadings {
 	for nodeID, sampleMs := range timesMs {
 		for _, errorMs := range slices.Compact([]int64{0, l.getGatewayErrorMs(nodeID)}) {
 			timeMs := sampleMs - errorMs
-			if timeMs < l.getAcceptedMs()-MaxErrorMs { // No outage explains it.
+			if timeMs < l.getAcceptedMs()-MaxErrorMs-MaxJitterMs { // Neither an outage nor the group's small steps explain it.
 				continue
 			}
 			// A time after that of the voters prolongs new TTLs, so a node that ran through the outage must have measured it.

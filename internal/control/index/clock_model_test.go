@@ -460,3 +460,25 @@ func TestGatewaysThatSeemWrongAfterADriftStillDissent(t *testing.T) {
 	m.runFor(45 * time.Second)
 	m.correctClocks()
 }
+
+// After the small steps, the right gateway's time precedes the start of a short outage.
+func TestRightGatewayDisputesAJumpAfterSmallSteps(t *testing.T) {
+	for _, outage := range []time.Duration{0, 500 * time.Millisecond, 3 * time.Second} {
+		m := newClockModel(t, 0)
+		m.gateways = make([]modelNode, 1)
+		for range 3 {
+			m.restartVoters(0)
+			m.runFor(gatewayReportInterval)
+			m.drift += time.Second
+			m.setSharedOffset(m.drift, 0)
+			m.runFor(2 * gatewayReportInterval)
+		}
+		m.setSharedOffset(-40*time.Second, 0) // The log gets the last small step only with another change.
+		m.runFor(2 * gatewayReportInterval)
+		m.sendRequests() // The next leader loses no elapsed time.
+		m.setSharedOffset(40*time.Second, 0)
+		m.restartVoters(outage)
+		m.runFor(45 * time.Second)
+		m.correctClocks()
+	}
+}
