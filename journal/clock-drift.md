@@ -39,7 +39,7 @@ A gateway whose clock has stepped in this term is measured as before.
 
 The reference opened a gap, which 1 of 3,000 seeds of the clock model found. A right gateway can now be 3.5 s behind the group without a logged error, but a new leader dropped times over 2 s before its own start.
 After an outage of under 1.5 s nobody then disputed control clocks that had jumped by 40 s, and keys expired early. The limit is now 3.5 s, so such an election is disputed like a slower one.
-6,000 of those seeds pass, and 1,500 of each kind of run. The same change had also left the pinned seeds of `TestGatewaysThatSeemWrongAfterADriftStillDissent` without their trigger, which a planted defect showed.
+6,000 of those seeds passed, and 1,500 of each kind of run. A review then limited the wider bound to a gateway's corrected reading, because its raw one could hide an outage; that case has no test. It also suspects that the samples' lag leaves the gap open for elections under 1 s. The same change had also left the pinned seeds of `TestGatewaysThatSeemWrongAfterADriftStillDissent` without their trigger, which a planted defect showed.
 
 ## An outage that only storage nodes ran through
 

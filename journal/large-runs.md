@@ -117,7 +117,7 @@ The same question, with those two changes, the [gate's comparison](snapshot-file
 
 The repair copied 500,000 to 680,000 bodies/s, and had copied 98% after 8 minutes. **Its last confirmations took until minute 15.6,** and 49 placement groups were left when the load ended in minute 14.
 So it missed my condition by 80 s. I counted the run as survived all the same, because the copies were there and the cause was clear: the hourly audits of 75 nodes queued at the few slow machines, with the same rank as the repair's comparisons.
-A node now refuses audits for a few seconds after it has refused a repair,. A review then found that an audit could wait for a whole repair, although its collection may have to free a disk, so it yields for a minute at most. The first version marked each pass, so three waiting audits could have held all workers of a node that had a repair to do; the mark now says that the caller has nothing but audits.
+A node now refuses audits for a few seconds after it has refused a repair,. A review then found that an audit could wait for a whole repair, although its collection may have to free a disk, so each of its comparisons yields for a minute at most. The first version marked each pass, so three waiting audits could have held all workers of a node that had a repair to do; the mark now says that the caller has nothing but audits.
 
 A second measurement that I started 0.3 s before the first had saved its record of writes reported a wrong answer in its first get. With the record, that shard ran for 70 s without one.
 

@@ -106,7 +106,11 @@ func (l *Leader) interpretSamples(timesMs gatewayTimes) gatewayReadings {
 	for nodeID, sampleMs := range timesMs {
 		for _, errorMs := range slices.Compact([]int64{0, l.getGatewayErrorMs(nodeID)}) {
 			timeMs := sampleMs - errorMs
-			if timeMs < l.getAcceptedMs()-MaxErrorMs-MaxJitterMs { // Neither an outage nor the group's small steps explain it.
+			minTimeMs := l.getAcceptedMs() - MaxErrorMs
+			if errorMs == l.getGatewayErrorMs(nodeID) { // The group's small steps are measured against this reading.
+				minTimeMs -= MaxJitterMs
+			}
+			if timeMs < minTimeMs { // No outage explains it.
 				continue
 			}
 			// A time after that of the voters prolongs new TTLs, so a node that ran through the outage must have measured it.

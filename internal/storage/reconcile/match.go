@@ -23,7 +23,7 @@ const (
 	minMatchTimeout        = 2 * time.Second
 	// The peer hashes each of its bodies, under a throttle that its own passes share.
 	matchTimeoutPerFingerprint = 200 * time.Microsecond
-	// An audit yields to repairs for at most this long, because its collection may have to make room on a disk.
+	// Each comparison of an audit yields to repairs for at most this long, because its collection may have to make room on a disk.
 	maxAuditYield = time.Minute
 )
 
