@@ -61,6 +61,7 @@ func (g *group) checkOwnership() error {
 }
 
 // GetAppliedUnixMs returns the voters' wall clock at the last entry that the local replica of an index group has applied, or 0.
+// It omits an outage while the group awaits its witnesses.
 func (s *Service) GetAppliedUnixMs(groupID uint32) int64 {
 	g := s.getGroup(groupID)
 	if g == nil {
