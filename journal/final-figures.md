@@ -23,7 +23,7 @@ The new generator loads every variant, because the release's stalls in its own c
 | `spread`: 2.5 times | missed: 1.19 |
 | half the p99 of `small` at 30,000/s | gets missed: 1.05 times over streams, 1.38 over HTTP. Puts met over streams, 0.47, and missed over HTTP, 0.53. |
 | 80% of saturation within the limits | missed: 54% and 56%, where the release has 64% |
-| the mix: 3 times the best peer | not run |
+| the mix: 3 times the best peer | missed: 1.9, and 1.4 multiplexed, from two runs |
 | 1 KiB gets: 2 times | missed: 1.5, and 0.9 multiplexed |
 | 1 KiB puts: 1.5 times | missed: 0.8 against NATS, whose client multiplexes, and 0.5 multiplexed. Against PostgreSQL without pipelining it is 1.8. |
 | one gateway on 16 cores | missed: 5 times one core over HTTP, 1.6 over streams |
@@ -31,6 +31,7 @@ The new generator loads every variant, because the release's stalls in its own c
 
 ## Findings
 
+- **A request on a stream can wait 10 s.** The peers' `mix` got `request_expired` in 3 of 5 attempts: in both preloads beside the peers, and in one measurement of certkv alone at 0.1% steal. The first was wrongly put down to the host. It has up to 1,024 workers on one Go client, values of up to 1 MiB, and no retries. The cause was not examined; 33871786 passed its one attempt.
 - **The compiler's profile gains nothing measurable:** a median of 1% in five pairs, from -11% to 5%.
 - **`spread` saves nothing on the control nodes** (203 µs against 201), while its put p99 falls from 44 ms to 18. The guess is that the short rounds spend the saving; it was not tested.
 - **`writes` worsens with the cluster's age,** more than the release does: over HTTP it passed 24,400/s in the first round, and 12,500 and 15,600 later.
@@ -101,7 +102,7 @@ R 31.3+ 6622 (5.9/39); 39.1+ 7521 (5.4/39); 48.8- 6991 (20/56); 61- 8425 (123/17
 H 39.1+ 8648 (7.4/40); 48.8+ 8831 (9.3/42); 61- 9157 (17.3/56); 76.3- 9610 (668/709)
 S 39.1- 7515 (13.1/67); 48.8- 9498 (31/174, 5 errors); 31.3- 8172 (21/170); 25- 7415 (18.9/210); 20- 6391 (11.0/166)
   median scores: R 71/31/33 us, client 71; H 60/21/25, 61; S 54/25/29, 60; at the end R 1808/1422/291 MiB, H 1758/1218/241, S 1913/1231/330; steal at most 0.1%
-  The storage nodes took 29 to 50 us in the last line. Three clusters shared a disk with about 77 GB free, whose use was not recorded.
+  The storage nodes took 29 to 50 us in the last line. Three clusters shared one disk, whose use was not recorded.
 dominant against 33871786
 R 15+ 5720 (7.2/41); 18.8+ 6110 (8.1/44); 23.4+ 6374 (7.7/42); 29.3- 5445 (721/741); 36.6- 5878, overloaded
 H 15+ 6780 (8.7/32); 18.8+ 6427 (9.0/35); 23.4+ 7353 (9.4/44); 29.3- 6281 (713/672); 36.6- 6497, overloaded
@@ -125,6 +126,11 @@ get-1k certkv 25347,29138,31488 63826/s; etcd 10801,11245,12114; postgresql 1827
 put-1k certkv 7677,5845,5791 37963/s; etcd 5173,4900,4943; postgresql 3459,3200,3163; nats 7115,7642,8133
   multiplexed: certkv 7178,6038,6128 34935/s; postgresql 13482,12990,10903 14351/s
 mix: certkv refused a put of the preload after 10 s, as in the first pass below
+peers on another host, a new cluster per run, certkv and the peers in turn, steal at most 0.1%
+mix certkv 12003,failed,13744; etcd 6727,6603,6711; postgresql 6383,6484,7165
+  multiplexed: certkv 14658,failed,15493; postgresql 10646,10677,12880
+get-1k 33871786 28290,26566,25519; certkv 35171,36174,33335
+  multiplexed: 33871786 100206,74851,68990; certkv 91137,80713,93924
 ```
 
 ### Large values against the peers: 8ce0fe48, runs of 3 s

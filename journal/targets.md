@@ -91,7 +91,7 @@ The scores are from [docs/performance.md](../docs/performance.md#against-the-las
 | `spread` on 600 nodes: 2.5 times | **missed:** 1.19 times | |
 | Half the p99 of `small` at 30,000/s | **missed** for gets: 5.9 ms over streams and 7.7 over HTTP, against 5.6. Puts: met over streams, 18 ms against 38; **missed** over HTTP, 20. | [write-rounds](write-rounds.md) |
 | The limits hold up to 80% of saturation | **missed:** 54 to 56% | |
-| Against the best peer: 3 times on the mix, 2 on 1 KiB gets, 1.5 on 1 KiB puts | **not shown** for the new code, which has no run of those. 35308bf missed all three: 1.3 to 2.0, 1.1 to 1.5, and 0.5 to 0.7 times. | |
+| Against the best peer: 3 times on the mix, 2 on 1 KiB gets, 1.5 on 1 KiB puts | **missed:** 1.9, 1.5 and 0.8 times; multiplexed, 1.4, 0.9 and 0.5 | [final-figures](final-figures.md) |
 | At most a tenth more memory | about met on `small` and `writes`; **missed** by the gateways of `spread`, 17%, and the control nodes of `large` and `cold`, about 30% | |
 | Request counts as records, streams, one get path, chosen placement, a cluster-wide rate limit; each timed alone | built; some parts were timed only together | [request-count-records](request-count-records.md), [streams](streams.md), [get-path](get-path.md), [chosen-placement](chosen-placement.md), [cluster-rate-limit](cluster-rate-limit.md) |
 | A write round toward 2 ms of CPU time; cheaper read rounds | **not shown:** 1.4 ms, by another method than the 5 ms; a read round still takes about 280 µs | [control-rounds](control-rounds.md) |
@@ -168,7 +168,7 @@ The figures are in [docs/edge.md](../docs/edge.md#figures), and the causes in [e
 | An independent tester aims faults at each new mechanism | met for those that the source lists; **not shown** for each pair of mechanisms | [independent-check](independent-check.md#faults-aimed-at-new-mechanisms) |
 | A record of HTTP, streams and edge processes at 70% of saturation keeps each promise | met, at a saturation of 2,570 to 5,767 requests/s; one expiry was 60 ms late, which is listed | [independent-check](independent-check.md#results-at-peak-load) |
 | Three earlier releases open whole; the upgrade rolls; format 4 has a fixture | met; frozen at 467ac71f | [release-compatibility](release-compatibility.md) |
-| Every figure is measured again, against 33871786, the baseline and the peers | met against the first two; **missed** for the peers' mix and 1 KiB rows, which are still of 35308bf | [final-figures](final-figures.md) |
+| Every figure is measured again, against 33871786, the baseline and the peers | met for the scores and the peers, some on commits shortly before the last; **missed** for floods, faults and single requests | [final-figures](final-figures.md) |
 | The README's commands work in a fresh clone and from the archive; test durations are stated | met, except that `make test` ran only in CI's fresh clone | |
 | CI, `make test-all`, 5,000 new seeds and the findings' scripts on the last commit | **not shown** here: they follow this file | |
 | Each open bug has a test that CI expects to fail | **missed:** 30 of the 51 rows have none, 12 of them proven or accepted cases | [known issues] |
