@@ -170,8 +170,9 @@ The figures are in [docs/edge.md](../docs/edge.md#figures), and the causes in [e
 | Three earlier releases open whole; the upgrade rolls; format 4 has a fixture | met; frozen at 467ac71f | [release-compatibility](release-compatibility.md) |
 | Every figure is measured again, against 33871786, the baseline and the peers | met for the scores and the peers, some on commits shortly before the last; **missed** for floods, faults and single requests | [final-figures](final-figures.md) |
 | The README's commands work in a fresh clone and from the archive; test durations are stated | met, except that `make test` ran only in CI's fresh clone | |
-| CI, `make test-all`, 5,000 new seeds and the findings' scripts on the last commit | **not shown** here: they follow this file | |
-| Each open bug has a test that CI expects to fail | **missed:** 30 of the 51 rows have none, 12 of them proven or accepted cases | [known issues] |
+| `make test-all` on the last commit | **missed:** its targets ran separately, at 878bea38, which precedes one clock fix and one of the audits. 112 of 113 fault tests pass; `TestRandomFaultsWithExtensions` fails, because `as_of` gets 410 inside a short outage. Of the 138 scripts outside CI, 2 failed at a load of 150 and passed at a lower one. | [known issues] |
+| 5,000 new seeds | **missed:** 1,938 ran, from 9400001. One found a bug of the simulation, which is fixed. **9401039, 9401083, 9401301 and 9401877 have no verdict,** and could hide a violation: porcupine's search did not end, on 580 to 940 operations of one key in the first three. | `isLinearizable` in `internal/simulation` |
+| Each open bug has a test that CI expects to fail | **missed:** over half of the rows have none, 12 of them proven or accepted cases | [known issues] |
 
 ## Leads that nobody followed
 
@@ -200,6 +201,7 @@ The figures are in [docs/edge.md](../docs/edge.md#figures), and the causes in [e
 | | Storage nodes as a third opinion on time; a logged median of the gateways' clocks | [clock-drift](clock-drift.md) |
 | features | Reservations in place of increments' turns; batched copies for a revert; versions by number; history in backups and in the planner | [increments](increments.md), [key-history](key-history.md#not-done) |
 | edge | A hedge for a read on a silent gateway; disconnected waiters; fewer pointers per watcher | [edge-process](edge-process.md#not-done), [change-feed](change-feed.md) |
+| tests | A linearizability check that ends for the four seeds above; why a request on a stream starves; a new leader that measures an outage before it accepts writes, so that `as_of` has no gap | [known issues] |
 | code | `routing/uptime.go` repeats the quorum wait of `witness.Recorder` | the code |
 | | `certkv edge` and `certkv storage` share the default port 7600 | the code |
 
